@@ -12,8 +12,8 @@ import (
 // joinHandshakeTimeout covers TLS, the upgrade and the first Receipt behind a queue of a second.
 const joinHandshakeTimeout = 4 * time.Second
 
-// member is one connection of an attempt. The publisher's mutex guards its fields.
-type member struct {
+// attemptConnection is one connection of an attempt. The publisher's mutex guards its fields.
+type attemptConnection struct {
 	*uplink.Connection
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -30,110 +30,110 @@ type member struct {
 	wakeups            chan struct{}
 }
 
-// addMember requires the mutex.
-func (a *attempt) addMember(connection *uplink.Connection) *member {
-	m := &member{Connection: connection, wakeups: make(chan struct{}, 1)}
-	m.ctx, m.cancel = context.WithCancel(a.ctx)
-	a.members[connection] = m
-	return m
+// addConnection requires the mutex.
+func (a *attempt) addConnection(connection *uplink.Connection) *attemptConnection {
+	c := &attemptConnection{Connection: connection, wakeups: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(a.ctx)
+	a.connections[connection] = c
+	return c
 }
 
-// removeMember closes m, which the scheduler no longer lists. It requires the mutex.
-func (a *attempt) removeMember(m *member, cause error) {
-	delete(a.members, m.Connection)
-	hasOpenMember := false
-	for _, other := range a.members {
-		hasOpenMember = hasOpenMember || other.isOpen
+// removeConnection closes c, which the scheduler no longer lists. It requires the mutex.
+func (a *attempt) removeConnection(c *attemptConnection, cause error) {
+	delete(a.connections, c.Connection)
+	hasOpenConnection := false
+	for _, other := range a.connections {
+		hasOpenConnection = hasOpenConnection || other.isOpen
 	}
-	if !hasOpenMember || m == a.first && !a.isResumed {
+	if !hasOpenConnection || c == a.first && !a.isResumed {
 		a.fail(cause)
 	}
-	m.cancel()
+	c.cancel()
 }
 
-// openMember starts to exchange frames on link. It requires the mutex.
-func (a *attempt) openMember(m *member, link *dial.Link) {
-	m.isOpen, m.token, m.link = true, link.Token, link
-	if m.IsQUIC() {
+// openConnection starts to exchange frames on link. It requires the mutex.
+func (a *attempt) openConnection(c *attemptConnection, link *dial.Link) {
+	c.isOpen, c.token, c.link = true, link.Token, link
+	if c.IsQUIC() {
 		link.QUIC.RaiseRate(a.pathHistories[link.PathIndex].quic)
 	} else {
 		a.scheduler.SetTCPProperties(link.PathIndex, link.GetTCPProperties())
 	}
-	m.MarkOpen(a.getElapsed())
-	link.CloseOnCancel(m.ctx)
-	a.workers.Go(func() { a.sendFrames(m, link) })
+	c.MarkOpen(a.getElapsed())
+	link.CloseOnCancel(c.ctx)
+	a.workers.Go(func() { a.sendFrames(c, link) })
 	a.workers.Go(func() {
 		defer link.Close()
-		err := a.receiveFrames(m, link)
-		a.handleMemberFailure(m, link.ExplainError(err))
+		err := a.receiveFrames(c, link)
+		a.handleConnectionFailure(c, link.ExplainError(err))
 	})
 	a.wakeSender()
 }
 
-func (a *attempt) handleMemberFailure(m *member, err error) {
+func (a *attempt) handleConnectionFailure(c *attemptConnection, err error) {
 	p := a.publisher
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if a.members[m.Connection] == nil {
+	if a.connections[c.Connection] == nil {
 		return
 	}
-	if reported := findNodeError(err); reported != nil && (m.isAccepted || reported.Code == protocol.CodeLeaseLost && a.isResumed && a.scheduler.IsSilent(a.getElapsed())) {
+	if reported := findNodeError(err); reported != nil && (c.isAccepted || reported.Code == protocol.CodeLeaseLost && a.isResumed && a.scheduler.IsSilent(a.getElapsed())) {
 		a.fail(err)
 	}
-	a.scheduler.RemoveConnection(a.getElapsed(), m.Connection)
-	if !m.isAccepted {
-		a.recordFailedJoin(m, err)
+	a.scheduler.RemoveConnection(a.getElapsed(), c.Connection)
+	if !c.isAccepted {
+		a.recordFailedJoin(c, err)
 	}
-	a.removeMember(m, err)
+	a.removeConnection(c, err)
 	a.wakeSender()
 }
 
 // createJoin requires the mutex.
-func (a *attempt) createJoin(m *member) *protocol.Join {
-	return &protocol.Join{ResumeToken: a.publisher.session.ResumeToken, Attempt: a.hello.Attempt, Connection: m.ID, Node: a.node}
+func (a *attempt) createJoin(c *attemptConnection) *protocol.Join {
+	return &protocol.Join{ResumeToken: a.publisher.session.ResumeToken, Attempt: a.hello.Attempt, Connection: c.ID, Node: a.node}
 }
 
 // startDial requires the mutex.
-func (a *attempt) startDial(m *member) {
-	m.endpoint = a.getJoinEndpoint(m)
-	endpoint, token, dialTimeout := m.endpoint, a.token, m.GetDialTimeout()
+func (a *attempt) startDial(c *attemptConnection) {
+	c.endpoint = a.getJoinEndpoint(c)
+	endpoint, token, dialTimeout := c.endpoint, a.token, c.GetDialTimeout()
 	a.workers.Go(func() {
-		link, err := a.dialMember(m, endpoint, token, dialTimeout)
+		link, err := a.dialConnection(c, endpoint, token, dialTimeout)
 		if err != nil {
-			a.handleMemberFailure(m, err)
+			a.handleConnectionFailure(c, err)
 			return
 		}
 		a.publisher.mutex.Lock()
 		defer a.publisher.mutex.Unlock()
-		if a.members[m.Connection] == nil { // The scheduler has closed it during the dial.
+		if a.connections[c.Connection] == nil { // The scheduler has closed it during the dial.
 			link.Close()
 			return
 		}
-		if !m.IsQUIC() {
-			route := &a.routes[m.GetPathIndex()]
+		if !c.IsQUIC() {
+			route := &a.routes[c.GetPathIndex()]
 			route.endpoint, route.hasWorked, route.lastError = endpoint, true, nil
 		}
-		a.openMember(m, link)
+		a.openConnection(c, link)
 	})
 }
 
-// dialMember returns once the node has accepted the Join, whose Receipt spares needless resends.
-func (a *attempt) dialMember(m *member, endpoint dial.Endpoint, token string, dialTimeout time.Duration) (*dial.Link, error) {
+// dialConnection returns once the node has accepted the Join, whose Receipt spares needless resends.
+func (a *attempt) dialConnection(c *attemptConnection, endpoint dial.Endpoint, token string, dialTimeout time.Duration) (*dial.Link, error) {
 	p := a.publisher
-	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
 	dialLink := p.config.dialer.DialLink
-	if m.IsQUIC() {
+	if c.IsQUIC() {
 		dialLink = p.config.dialer.DialQUIC
 	}
-	link, err := dialLink(ctx, endpoint, token, m.GetPathIndex())
+	link, err := dialLink(ctx, endpoint, token, c.GetPathIndex())
 	if err != nil {
 		return nil, err
 	}
 	p.mutex.Lock()
-	m.MarkConnected(a.getElapsed(), link.RoundTripTime)
+	c.MarkConnected(a.getElapsed(), link.RoundTripTime)
 	p.mutex.Unlock()
-	err = a.joinLink(m, link)
+	err = a.joinLink(c, link)
 	if err != nil {
 		defer link.Close()
 		return nil, link.ExplainError(err)
@@ -141,27 +141,27 @@ func (a *attempt) dialMember(m *member, endpoint dial.Endpoint, token string, di
 	return link, nil
 }
 
-func (a *attempt) joinLink(m *member, link *dial.Link) error {
+func (a *attempt) joinLink(c *attemptConnection, link *dial.Link) error {
 	p := a.publisher
-	defer link.CloseOnTimeout(m.ctx, joinHandshakeTimeout+2*link.RoundTripTime)()
-	err := link.StartTLS(m.ctx)
+	defer link.CloseOnTimeout(c.ctx, joinHandshakeTimeout+2*link.RoundTripTime)()
+	err := link.StartTLS(c.ctx)
 	if err != nil {
 		return err
 	}
 	select {
 	case <-a.numbered:
-	case <-m.ctx.Done():
-		return context.Cause(m.ctx)
+	case <-c.ctx.Done():
+		return context.Cause(c.ctx)
 	}
 	p.mutex.Lock()
-	join, isSwitch := a.createJoin(m), m.IsReplaced()
+	join, isSwitch := a.createJoin(c), c.IsReplaced()
 	p.mutex.Unlock()
-	err = link.Upgrade(m.ctx, p.stream, join)
+	err = link.Upgrade(c.ctx, p.stream, join)
 	if err != nil {
 		return err
 	}
-	for !m.isAccepted { // Only this goroutine writes it.
-		err := a.receiveFrame(m, link)
+	for !c.isAccepted { // Only this goroutine writes it.
+		err := a.receiveFrame(c, link)
 		if err != nil {
 			return err
 		}
@@ -172,15 +172,15 @@ func (a *attempt) joinLink(m *member, link *dial.Link) error {
 	select { // It replaces the connection of the Hello, on which Resume arrives.
 	case <-a.resumed:
 		return nil
-	case <-m.ctx.Done():
-		return context.Cause(m.ctx)
+	case <-c.ctx.Done():
+		return context.Cause(c.ctx)
 	}
 }
 
 // enqueueFrame requires the mutex.
-func (m *member) enqueueFrame(frame protocol.Frame) {
-	m.queue = append(m.queue, frame)
-	sendWakeup(m.wakeups)
+func (c *attemptConnection) enqueueFrame(frame protocol.Frame) {
+	c.queue = append(c.queue, frame)
+	sendWakeup(c.wakeups)
 }
 
 func sendWakeup(wakeups chan<- struct{}) {
@@ -192,16 +192,16 @@ func sendWakeup(wakeups chan<- struct{}) {
 
 // sendFrames does not report a failed write. The receiver fails too, after it has read the node's
 // Refuse if there is one.
-func (a *attempt) sendFrames(m *member, link *dial.Link) {
+func (a *attempt) sendFrames(c *attemptConnection, link *dial.Link) {
 	ticker := time.NewTicker(protocol.EncoderHeartbeatInterval / 2)
 	defer ticker.Stop()
 	for hasSent := false; ; {
-		frames := a.takeFrames(m)
+		frames := a.takeFrames(c)
 		if len(frames) == 0 {
 			select {
-			case <-m.ctx.Done():
+			case <-c.ctx.Done():
 				return
-			case <-m.wakeups:
+			case <-c.wakeups:
 				continue
 			case <-ticker.C:
 			}
@@ -219,30 +219,30 @@ func (a *attempt) sendFrames(m *member, link *dial.Link) {
 	}
 }
 
-func (a *attempt) takeFrames(m *member) (frames []protocol.Frame) {
+func (a *attempt) takeFrames(c *attemptConnection) (frames []protocol.Frame) {
 	a.publisher.mutex.Lock()
 	defer a.publisher.mutex.Unlock()
-	frames, m.queue = m.queue, nil
+	frames, c.queue = c.queue, nil
 	if len(frames) == 0 {
-		m.MarkFlushed()
+		c.MarkFlushed()
 		if a.scheduler.HasUnsentBytes() {
 			a.wakeSender()
 		}
 	}
-	if m.IsQUIC() {
-		m.link.QUIC.SetBacklog(len(frames) > 0 || a.scheduler.HasUnsentBytes() || a.sentPosition < a.publisher.sendablePosition)
+	if c.IsQUIC() {
+		c.link.QUIC.SetBacklog(len(frames) > 0 || a.scheduler.HasUnsentBytes() || a.sentPosition < a.publisher.sendablePosition)
 	}
 	return frames
 }
 
-func (a *attempt) receiveFrames(m *member, link *dial.Link) (err error) {
+func (a *attempt) receiveFrames(c *attemptConnection, link *dial.Link) (err error) {
 	for err == nil {
-		err = a.receiveFrame(m, link)
+		err = a.receiveFrame(c, link)
 	}
 	return err
 }
 
-func (a *attempt) receiveFrame(m *member, link *dial.Link) error {
+func (a *attempt) receiveFrame(c *attemptConnection, link *dial.Link) error {
 	frame, err := link.Socket.ReceiveFrame()
 	if err != nil {
 		return err
@@ -252,5 +252,5 @@ func (a *attempt) receiveFrame(m *member, link *dial.Link) error {
 	if a.ctx.Err() != nil {
 		return context.Cause(a.ctx)
 	}
-	return a.handleFrame(m, frame)
+	return a.handleFrame(c, frame)
 }

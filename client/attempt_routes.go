@@ -23,9 +23,9 @@ type joinRoute struct {
 // After a failure of the network, the path alternates between that name and the address of the Hello,
 // whose IP version it may lack. In an outage of all paths, it keeps an endpoint that has worked. It requires the
 // publisher's mutex.
-func (a *attempt) recordFailedJoin(m *member, err error) {
-	route, reported := &a.routes[m.GetPathIndex()], findNodeError(err)
-	if m.IsQUIC() { // That says nothing about TCP.
+func (a *attempt) recordFailedJoin(c *attemptConnection, err error) {
+	route, reported := &a.routes[c.GetPathIndex()], findNodeError(err)
+	if c.IsQUIC() { // That says nothing about TCP.
 		route.failedQUICCount++
 		return
 	}
@@ -38,7 +38,7 @@ func (a *attempt) recordFailedJoin(m *member, err error) {
 		if reported.Code == protocol.CodeUnavailable {
 			route.endpoint = cmp.Or(a.ownEndpoint, route.endpoint)
 		}
-	case m.endpoint != route.endpoint, route.hasWorked && a.scheduler.IsSilent(a.getElapsed()):
+	case c.endpoint != route.endpoint, route.hasWorked && a.scheduler.IsSilent(a.getElapsed()):
 	case route.endpoint == a.link.Endpoint:
 		route.endpoint, route.hasWorked = cmp.Or(a.ownEndpoint, dial.Endpoint{URL: a.link.Endpoint.URL}), false
 	default:

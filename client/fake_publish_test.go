@@ -17,10 +17,10 @@ import (
 
 // fakeAttempt is a baton.v2 attempt on a fakeNode. The cluster's mutex guards it.
 type fakeAttempt struct {
-	session   int
-	number    uint32
-	assembler uplink.Assembler
-	members   []*fakeSocket
+	session     int
+	number      uint32
+	assembler   uplink.Assembler
+	connections []*fakeSocket
 	// reportedOffset is the committed offset of the receipts.
 	reportedOffset protocol.Offset
 	// endOffset is math.MaxUint64 before EndAt.
@@ -94,7 +94,7 @@ func (n *fakeNode) closeSocket(socket *fakeSocket) {
 	_ = socket.conn.CloseNow()
 	n.cluster.runLocked(func() {
 		if socket.attempt != nil {
-			socket.attempt.members = slices.DeleteFunc(socket.attempt.members, func(member *fakeSocket) bool { return member == socket })
+			socket.attempt.connections = slices.DeleteFunc(socket.attempt.connections, func(other *fakeSocket) bool { return other == socket })
 		}
 	})
 }
@@ -122,8 +122,8 @@ func (n *fakeNode) sendHeartbeats(ctx context.Context, socket *fakeSocket) {
 
 func (a *fakeAttempt) createReceipt() *protocol.Receipt {
 	receipt := &protocol.Receipt{CommittedOffset: a.reportedOffset, AssembledOffset: a.assembler.GetNextOffset()}
-	for _, member := range a.members {
-		receipt.Connections = append(receipt.Connections, member.progress)
+	for _, other := range a.connections {
+		receipt.Connections = append(receipt.Connections, other.progress)
 	}
 	return receipt
 }
@@ -197,10 +197,10 @@ func (c *fakeCluster) applyInput(socket *fakeSocket, frame protocol.Frame) []pro
 
 func (n *fakeNode) applyJoin(socket *fakeSocket, join *protocol.Join) []protocol.Frame {
 	a := n.attempt
-	if a == nil || len(a.members) == 0 || join.ResumeToken != strconv.Itoa(a.session) || join.Attempt != a.number {
+	if a == nil || len(a.connections) == 0 || join.ResumeToken != strconv.Itoa(a.session) || join.Attempt != a.number {
 		return []protocol.Frame{createRefusal(protocol.CodeLeaseLost)}
 	}
-	socket.attempt, socket.progress.Connection, a.members = a, join.Connection, append(a.members, socket)
+	socket.attempt, socket.progress.Connection, a.connections = a, join.Connection, append(a.connections, socket)
 	return []protocol.Frame{a.createReceipt()}
 }
 
@@ -225,7 +225,7 @@ func (n *fakeNode) applyHello(socket *fakeSocket, hello *protocol.Hello) []proto
 	}
 	c.isEnded = c.isEnded && session == c.session
 	c.session, c.attempt = session, hello.Attempt
-	n.attempt = &fakeAttempt{session: session, number: hello.Attempt, members: []*fakeSocket{socket}, reportedOffset: c.getEnd(), endOffset: math.MaxUint64}
+	n.attempt = &fakeAttempt{session: session, number: hello.Attempt, connections: []*fakeSocket{socket}, reportedOffset: c.getEnd(), endOffset: math.MaxUint64}
 	n.attempt.assembler.SkipTo(c.getEnd())
 	socket.attempt = n.attempt
 	replies := []protocol.Frame{&protocol.Resume{ResumeToken: hello.ResumeToken, Node: n.name, CommittedOffset: c.getEnd()}, n.attempt.createReceipt()}

@@ -31,7 +31,7 @@ func (a *attempt) handleLiveStatus(status *protocol.LiveStatus) error {
 // loadLiveFirstChunk is loadNextChunk for PublisherOptions.LiveFirst.
 func (a *attempt) loadLiveFirstChunk() (*protocol.ChunkHeader, error) {
 	p, buffer := a.publisher, a.publisher.getBuffer()
-	if !a.canSend() || !a.scheduler.HasRoom(p.planner.GetNextOffset(buffer)) {
+	if !a.canSend() || !a.scheduler.HasCapacity(p.planner.GetNextOffset(buffer)) {
 		return nil, nil
 	}
 	chunk, err := p.planner.TakeChunk(p.readWriteClock(), buffer)

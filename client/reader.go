@@ -267,7 +267,7 @@ func (r *Reader) attemptRead(ctx, timedCtx context.Context) (protocol.Chunk, err
 		ctx = timedCtx
 	} else if r.options.Timeout > 0 {
 		current := r.link
-		defer watchTimeout(r.options.Timeout+protocol.NodeHeartbeatInterval, current.GetLastHeardAt, func() { current.CloseWithCause(errReadTimeout) })()
+		defer watchTimeout(r.options.Timeout+protocol.NodeHeartbeatInterval, current.GetLastReceivedAt, func() { current.CloseWithCause(errReadTimeout) })()
 	}
 	defer r.link.CloseOnCancel(ctx)()
 	return r.receiveChunk()
@@ -410,7 +410,7 @@ func (r *Reader) startSupervisor() {
 	})
 	successors := make(chan []*dial.Link, 1)
 	go func() {
-		next, cause := supervisor.run(ctx, supervisor.link.GetLastHeardAt)
+		next, cause := supervisor.run(ctx, supervisor.link.GetLastReceivedAt)
 		supervisor.link.CloseWithCause(cause)
 		successors <- next
 	}()

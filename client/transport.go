@@ -63,24 +63,24 @@ func (a *attempt) loadPathHistories() {
 
 // reportTransportProgress precedes each Update of the scheduler.
 func (a *attempt) reportTransportProgress(now time.Duration) {
-	for _, m := range a.members {
+	for _, c := range a.connections {
 		switch {
-		case m.link == nil:
-		case m.IsQUIC():
-			progress := m.link.QUIC.GetProgress()
-			a.pathHistories[m.GetPathIndex()].quic = progress
-			m.SetQUICProgress(now, progress.QUICProgress)
-		case a.scheduler.NeedsTCPProgress(now, m.Connection):
-			m.SetTCPProgress(m.link.GetTCPProgress())
+		case c.link == nil:
+		case c.IsQUIC():
+			progress := c.link.QUIC.GetProgress()
+			a.pathHistories[c.GetPathIndex()].quic = progress
+			c.SetQUICProgress(now, progress.QUICProgress)
+		case a.scheduler.NeedsTCPProgress(now, c.Connection):
+			c.SetTCPProgress(c.link.GetTCPProgress())
 		}
 	}
 }
 
 // getJoinEndpoint alternates for QUIC between the endpoint of TCP and the node's own name, because a load
 // balancer may pass no UDP.
-func (a *attempt) getJoinEndpoint(m *member) dial.Endpoint {
-	route := a.routes[m.GetPathIndex()]
-	if m.IsQUIC() && route.failedQUICCount%2 == 1 && a.ownEndpoint.URL != "" {
+func (a *attempt) getJoinEndpoint(c *attemptConnection) dial.Endpoint {
+	route := a.routes[c.GetPathIndex()]
+	if c.IsQUIC() && route.failedQUICCount%2 == 1 && a.ownEndpoint.URL != "" {
 		return a.ownEndpoint
 	}
 	return route.endpoint

@@ -197,5 +197,5 @@ func (l *Link) CloseWithCause(cause error) { _ = l.transport.closeWithCause(caus
 // IsClosed is safe for concurrent use.
 func (l *Link) IsClosed() bool { return l.transport.getCloseCause() != nil }
 
-// GetLastHeardAt returns since when a read has waited for a byte, or else the current time.
-func (l *Link) GetLastHeardAt() time.Time { return l.transport.getLastHeardAt() }
+// GetLastReceivedAt returns since when a read has waited for a byte, or else the current time.
+func (l *Link) GetLastReceivedAt() time.Time { return l.transport.getLastReceivedAt() }

@@ -36,8 +36,8 @@ func (c *monitoredConn) setWaitingSince(at time.Time) {
 	c.waitingSince = at
 }
 
-// getLastHeardAt does not count time outside Read as silence.
-func (c *monitoredConn) getLastHeardAt() time.Time {
+// getLastReceivedAt does not count time outside Read as silence.
+func (c *monitoredConn) getLastReceivedAt() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.waitingSince.IsZero() {

@@ -95,8 +95,8 @@ func (p page) mergePage(other page) {
 	}
 }
 
-// hasRoom reports whether an entry fits once those that expired before cutoff are pruned.
-func (p page) hasRoom(cutoff int64) bool {
+// hasCapacity reports whether an entry fits once those that expired before cutoff are pruned.
+func (p page) hasCapacity(cutoff int64) bool {
 	return len(p.entries) < maxPageEntryCount || p.minExpiry < cutoff
 }
 

@@ -75,11 +75,11 @@ func (u *update) takeBatch() {
 
 // selectPage returns the first page with room, according to this node's copy.
 func (u *update) selectPage(keyID string) (string, error) {
-	if u.pages[rootName].hasRoom(u.cutoff) {
+	if u.pages[rootName].hasCapacity(u.cutoff) {
 		return rootName, nil
 	}
 	for index := range u.maxPagesPerKey {
-		if name := formatPageName(keyID, index); u.pages[name].hasRoom(u.cutoff) {
+		if name := formatPageName(keyID, index); u.pages[name].hasCapacity(u.cutoff) {
 			return name, nil
 		}
 	}

@@ -53,7 +53,7 @@ type Engine struct {
 	Replica    *segment.Replica
 	Ingest     *ingest.Service
 	Standby    *standby.Service
-	Egress     *read.Service
+	Reads      *read.Service
 	Membership *membership.Service
 	Repair     *repair.Service
 	Time       *clock.Estimator
@@ -77,7 +77,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 	e.Clock = clock.NewService(env, e.Peers)
 	e.Ingest = ingest.NewService(env, leases, e.Peers, e.Flow, e.Replica, options.Ingest)
 	e.Standby = standby.NewService(env, standby.Dependencies{Peers: e.Peers, GetAcceptors: leases.GetAcceptors, CountCommits: e.Ingest.CountCommits})
-	e.Egress = read.NewService(env, read.Dependencies{
+	e.Reads = read.NewService(env, read.Dependencies{
 		GetTime:             func() time.Time { return e.Time.GetTime() },
 		Chunks:              chunks,
 		Lease:               leases,
@@ -91,8 +91,8 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		ListTakeoverStreams: e.Ingest.ListTakeoverStreams,
 	})
 	e.Peers.GetFenceGeneration = e.Replica.GetFenceGeneration
-	e.Ingest.LiveLogs = e.Egress
-	e.Replica.HasReaders, e.Ingest.OnOwnedRecord = e.Egress.HasLiveReaders, e.Egress.HandleOwnedRecord
+	e.Ingest.LiveLogs = e.Reads
+	e.Replica.HasReaders, e.Ingest.OnOwnedRecord = e.Reads.HasLiveReaders, e.Reads.HandleOwnedRecord
 	e.Membership = membership.NewService(env, leases, e.Peers, e.Ingest)
 	e.Settings = settings.NewService(env, e.Peers, options.ClusterSettings, options.Repair.GetDeletionPolicy(options.Archive != nil))
 	e.Repair = repair.NewService(env, repair.Dependencies{
@@ -105,7 +105,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 		Replica:   e.Replica,
 		Flow:      e.Flow,
 		Ingest:    e.Ingest,
-		Egress:    e.Egress,
+		Reads:     e.Reads,
 		Archive:   options.Archive,
 	}, options.Repair)
 	e.Membership.Repair = e.Repair
@@ -127,7 +127,7 @@ func New(env *env.Env, chunks env.ChunkStore, registers env.RegisterStore, optio
 // AdviseReader opens the standby session of a live reader of stream. getOffset returns the first one that
 // the reader's connection has not accepted. The caller must close the session.
 func (e *Engine) AdviseReader(stream string, getOffset func() protocol.Offset, onAdvice func(standby.Advice)) *standby.Session {
-	meter := e.Egress.NewLagMeter(stream)
+	meter := e.Reads.NewLagMeter(stream)
 	return e.Standby.OpenReaderSession(func() bool { return meter.IsFallingBehind(getOffset()) }, func(advice standby.Advice) {
 		if advice.MoveTo != "" {
 			meter.Reset()

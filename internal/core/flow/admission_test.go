@@ -50,7 +50,7 @@ func TestOverloadRefusesOnlyNewSessions(t *testing.T) {
 	require.Less(t, c.getMeanCopyLag(), time.Second)
 }
 
-// The partners have room, but the encoders ignore the advice to move, as the protocol allows.
+// The replica candidates have room, but the encoders ignore the advice to move, as the protocol allows.
 func TestOverloadClosesNewSessionsThatDoNotMove(t *testing.T) {
 	c := startFiveSites(t, roundTrip)
 	owner := c.Nodes[0]

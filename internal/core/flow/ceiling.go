@@ -20,7 +20,7 @@ type ceiling struct {
 	queuedAt                 time.Duration
 }
 
-func (c *ceiling) hasRoom(inFlightBytes int) bool {
+func (c *ceiling) hasCapacity(inFlightBytes int) bool {
 	return c.limitBytes == 0 || float64(inFlightBytes) < c.allowedBytes
 }
 

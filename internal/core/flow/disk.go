@@ -189,7 +189,7 @@ func (c *Controller) IsDiskBusy() bool {
 
 // CanReadCopy reports whether the local device has room for the read of a trailing copy. Such a copy costs a read and
 // a write, so it yields to those that are sent from memory.
-func (c *Controller) CanReadCopy() bool { return c.disk.pacer.hasRoom() }
+func (c *Controller) CanReadCopy() bool { return c.disk.pacer.hasCapacity() }
 
 // RecordCopyRead counts such a read. A negative byteCount corrects an estimate.
 func (c *Controller) RecordCopyRead(byteCount int) { c.disk.pacer.recordBytes(byteCount) }

@@ -27,7 +27,7 @@ type diskPacer struct {
 	isPacing        bool
 }
 
-func (p *diskPacer) hasRoom() bool {
+func (p *diskPacer) hasCapacity() bool {
 	return !p.isPacing || p.creditBytes > 0 || p.pause >= maxPacerPause
 }
 

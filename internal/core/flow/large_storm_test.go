@@ -38,17 +38,17 @@ func TestStreamsOfASlowServerKeepUp(t *testing.T) {
 	require.Less(t, c.streams.getMaxBacklog(), 3*time.Second, "a stream has fallen behind")
 }
 
-// Its partners have no other sender, so its votes alone would make them outliers, and each roll resends a window.
-func TestOwnerWithAFullUplinkMakesNoPartnerAnOutlier(t *testing.T) {
+// Its replica candidates have no other sender, so its votes alone would make them outliers, and each roll resends a window.
+func TestOwnerWithAFullUplinkMakesNoReplicaCandidateAnOutlier(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		c := startRegions(t, seed, 1)
 		c.establishStreams(c.Nodes[0], 40)
 		c.Nodes[0].SendBandwidth.BytesPerSecond = 30 * streamRate
-		hasOutlierPartner := c.RunUntil(3*time.Second, func() bool {
+		hasOutlierReplicaCandidate := c.RunUntil(3*time.Second, func() bool {
 			return slices.ContainsFunc(c.Nodes[1:], func(node *world.Node) bool { return c.engines[node].Peers.IsOutlier() })
 		})
-		require.False(t, hasOutlierPartner, "seed=%d", seed)
+		require.False(t, hasOutlierReplicaCandidate, "seed=%d", seed)
 	}
 }
 

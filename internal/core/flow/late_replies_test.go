@@ -108,12 +108,12 @@ func TestSilentBulkLinkTakesOneTransferAtATime(t *testing.T) {
 	simulated.RunFor(time.Second)
 	sender.Run(func() {
 		link.Cancel(transfer)
-		require.True(t, link.HasRoom(flow.PriorityOptional))
+		require.True(t, link.HasCapacity(flow.PriorityOptional))
 		transfer = link.Start(flow.PriorityOptional, 1000)
-		require.False(t, link.HasRoom(flow.PriorityOptional))
+		require.False(t, link.HasCapacity(flow.PriorityOptional))
 		link.Complete(transfer, flow.Feedback{})
 		link.Start(flow.PriorityOptional, 1000)
-		require.True(t, link.HasRoom(flow.PriorityOptional))
+		require.True(t, link.HasCapacity(flow.PriorityOptional))
 	})
 }
 

@@ -32,7 +32,7 @@ func startPacedNode() *pacedNode {
 func (n *pacedNode) sendBacklog(receiver topology.NodeID, priority flow.Priority, transferBytes int) (sentBytes *int) {
 	link, waiter, sentBytes := n.controller.GetLink(receiver), &flow.Waiter{}, new(0)
 	waiter.Wake = func() {
-		for link.HasRoom(priority) {
+		for link.HasCapacity(priority) {
 			transfer := link.Start(priority, transferBytes)
 			*sentBytes += transferBytes
 			n.Nodes[0].Env.AfterFunc(roundTrip, func() { link.Complete(transfer, flow.Feedback{}) })
@@ -84,12 +84,12 @@ func TestOptionalCopiesStopAtTheFirstTickWithAQueue(t *testing.T) {
 		n.RunFor(flow.TickInterval)
 	}
 	measureQueue(0)
-	require.True(t, optional.HasRoom(flow.PriorityOptional))
+	require.True(t, optional.HasCapacity(flow.PriorityOptional))
 	node.Run(func() { optional.Start(flow.PriorityOptional, 1000) }) // No probe is due.
 	measureQueue(30 * time.Millisecond)
-	require.False(t, optional.HasRoom(flow.PriorityOptional))
+	require.False(t, optional.HasCapacity(flow.PriorityOptional))
 	measureQueue(0)
-	require.True(t, optional.HasRoom(flow.PriorityOptional))
+	require.True(t, optional.HasCapacity(flow.PriorityOptional))
 }
 
 // addStandingQueue delays every append by queueDelay, as other traffic does, however little the nodes send.

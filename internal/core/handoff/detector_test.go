@@ -12,15 +12,15 @@ import (
 // testClient holds what an event of a test may change.
 type testClient struct {
 	*Detector
-	now, heardAt, stalledUntil time.Duration
+	now, receivedAt, stalledUntil time.Duration
 }
 
 type events map[int]func(*testClient)
 
-func receiveOwnerFrame(c *testClient) { c.heardAt = c.now }
+func receiveOwnerFrame(c *testClient) { c.receivedAt = c.now }
 func completeDial(c *testClient)      { c.HandleDialed(c.now, c.now-80*time.Millisecond) }
 func adviseStall(c *testClient) {
-	c.heardAt = c.now
+	c.receivedAt = c.now
 	c.HandleAdvice(protocol.Advice{Standby: "b", IsStalled: true})
 }
 
@@ -94,7 +94,7 @@ func TestDetectorActions(t *testing.T) {
 				} else if at > 0 && c.now < max(c.GetDeadline(), c.stalledUntil) {
 					continue
 				}
-				for action = c.Decide(c.now, c.heardAt); action != Wait; action = c.Decide(c.now, c.heardAt) {
+				for action = c.Decide(c.now, c.receivedAt); action != Wait; action = c.Decide(c.now, c.receivedAt) {
 					actual[at] = action
 					if action >= MoveToStandby {
 						break

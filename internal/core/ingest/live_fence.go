@@ -19,7 +19,7 @@ type liveFence struct {
 
 // replacesSession reports whether the record to propose ends the session of base for good.
 func (t *takeover) replacesSession() bool {
-	seal, isSeal := t.goal.(*sealGoal)
+	seal, isSeal := t.handler.(*sealHandler)
 	if !isSeal {
 		return t.claim.Session != t.base.Session
 	}
@@ -39,10 +39,10 @@ func (t *takeover) needsLiveFence() bool {
 // If this takeover then fails, the session can use that log again from its next epoch on.
 func (t *takeover) onFenceLiveLog() {
 	log, _ := t.base.GetOpenLiveLog()
-	hasLeft, name, epoch := t.watchState(), protocol.FormatLiveLogName(t.stream, log.Epoch), t.epoch
+	isStale, name, epoch := t.newStalenessCheck(), protocol.FormatLiveLogName(t.stream, log.Epoch), t.epoch
 	handleFence := func(fenced record.Record, err error) {
 		switch {
-		case hasLeft():
+		case isStale():
 		case protocol.GetCode(err) == protocol.CodeLeaseLost: // The stream has a later epoch.
 			t.retry(0, stateBackOff)
 		case err != nil:
@@ -55,7 +55,7 @@ func (t *takeover) onFenceLiveLog() {
 	}
 	t.restartQuorumTimer()
 	t.lease.Read(name, func(snapshot lease.Snapshot, err error) {
-		if err != nil || hasLeft() {
+		if err != nil || isStale() {
 			handleFence(record.Record{}, err)
 			return
 		}
@@ -64,7 +64,7 @@ func (t *takeover) onFenceLiveLog() {
 	})
 }
 
-// closeLiveLogs precedes the goal's changes to next, whose log ends at the recovered end.
+// closeLiveLogs precedes the handler's changes to next, whose log ends at the recovered end.
 func (t *takeover) closeLiveLogs(next *record.Record) {
 	switch {
 	case len(next.LiveLogs) == 0:
@@ -75,7 +75,7 @@ func (t *takeover) closeLiveLogs(next *record.Record) {
 	}
 }
 
-// rememberDroppedLiveLogs follows the goal's changes to next. A retry may find next as its base.
+// rememberDroppedLiveLogs follows the handler's changes to next. A retry may find next as its base.
 func (t *takeover) rememberDroppedLiveLogs(next record.Record) {
 	for _, log := range t.base.LiveLogs {
 		if _, isListed := next.FindLiveLog(log.Epoch); !isListed && !slices.Contains(t.droppedLiveEpochs, log.Epoch) {

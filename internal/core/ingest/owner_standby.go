@@ -6,20 +6,20 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
-// chooseHome returns the ResumeState.Home of a session that arrives with hello.
-func (s *Service) chooseHome(hello Hello) topology.NodeID {
-	home := cmp.Or(hello.State.Home, hello.WatchedOwner)
-	if s.peers.GetNode(home).Region == s.peers.GetNode(s.env.Self).Region {
+// choosePreferredNode returns the ResumeState.PreferredNode of a session that arrives with hello.
+func (s *Service) choosePreferredNode(hello Hello) topology.NodeID {
+	preferred := cmp.Or(hello.State.PreferredNode, hello.WatchedOwner)
+	if s.peers.GetNode(preferred).Region == s.peers.GetNode(s.env.Self).Region {
 		return ""
 	}
-	return home
+	return preferred
 }
 
 // GetStream implements standby.Publisher.
 func (o *Owner) GetStream() string { return o.hello.Stream }
 
-// GetHome implements standby.Publisher.
-func (o *Owner) GetHome() topology.NodeID { return o.hello.State.Home }
+// GetPreferredNode implements standby.Publisher.
+func (o *Owner) GetPreferredNode() topology.NodeID { return o.hello.State.PreferredNode }
 
 // GetBitrate implements standby.Publisher.
 func (o *Owner) GetBitrate() int64 {

@@ -15,7 +15,7 @@ const (
 	effectPresent
 )
 
-// sealProposal describes a proposal of a sealGoal. session and wasEnded are from before its change.
+// sealProposal describes a proposal of a sealHandler. session and wasEnded are from before its change.
 type sealProposal struct {
 	revision record.Revision
 	end      protocol.Offset
@@ -25,7 +25,7 @@ type sealProposal struct {
 
 // resolveOutcome follows a failure after a rejected proposal. The new session that causes a conflict may have
 // extended that proposal. A later chosen record shows whether it did, and the proposal can take no effect after it (L1).
-func (g *sealGoal) resolveOutcome(failure error) {
+func (g *sealHandler) resolveOutcome(failure error) {
 	if g.findEffect == nil || protocol.GetCode(failure) != protocol.CodeConflict {
 		g.done(record.Record{}, protocol.MarkOutcomeUnknown(failure))
 		return

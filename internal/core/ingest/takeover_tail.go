@@ -66,14 +66,14 @@ func (t *takeover) planTailCopy() takeoverState {
 
 // onReadTail reads the next page of the tail, and writes it.
 func (t *takeover) onReadTail() {
-	hasLeft, from := t.watchState(), t.recovered.Cut
+	isStale, from := t.newStalenessCheck(), t.recovered.Cut
 	if t.tailCopy != nil {
 		from = t.tailCopy.written
 	}
 	t.offerEarlyData()
 	t.recovery.ReadTail(from, func(page []protocol.Chunk, err error) {
 		switch {
-		case hasLeft():
+		case isStale():
 		case errors.Is(err, segment.ErrSuperseded):
 			t.retryAfterSupersededSegment()
 		case errors.Is(err, segment.ErrTailSlow) && t.tailCopy == nil:
@@ -126,7 +126,7 @@ func (t *takeover) continueWithoutTailCopy() {
 
 // needsOnlyTailCopy reports a takeover that keeps the log, and needs disk space for nothing but its tail.
 func (t *takeover) needsOnlyTailCopy() bool {
-	return !t.goal.needsOpenSegment(t.base) && t.tailFallback != discardTail
+	return !t.handler.needsOpenSegment(t.base) && t.tailFallback != discardTail
 }
 
 // openTailCopy reports false if there is no write quorum.
@@ -214,7 +214,7 @@ func (t *takeover) HandleTick() {
 // HandleFence implements segment.WriterObserver.
 func (t *takeover) HandleFence() {
 	if t.state == statePropose {
-		t.goal.handleRejectedProposal()
+		t.handler.handleRejectedProposal()
 	}
 	t.fenceSegment(nil)
 	t.closeWriter()

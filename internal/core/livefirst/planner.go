@@ -110,7 +110,7 @@ func (p *Planner) ResetSession() { *p = Planner{input: p.input, attempt: p.attem
 
 // StartAttempt precedes the first TakeChunk of the attempt with the given number.
 func (p *Planner) StartAttempt(now time.Duration, number uint32) {
-	p.attempt = attempt{number: number, window: window{heardAt: now, delivery: rateMeter{bytesPerSecond: p.input.rate.bytesPerSecond}}}
+	p.attempt = attempt{number: number, window: window{receivedAt: now, delivery: rateMeter{bytesPerSecond: p.input.rate.bytesPerSecond}}}
 }
 
 // HandleResume takes protocol.Resume.IsLiveFirst.
@@ -224,7 +224,7 @@ func (p *Planner) chooseChunk(now time.Duration, buffer Buffer) (protocol.Chunk,
 		}
 	}
 	if next, found := p.input.findChunk(p.liveNext); p.isSending && found && p.liveNext < buffer.SendablePosition {
-		if !p.hasRoomFor(now, next.ChunkHeader) {
+		if !p.hasCapacityFor(now, next.ChunkHeader) {
 			return protocol.Chunk{}, nil
 		}
 		p.liveNext = next.End()
@@ -262,11 +262,11 @@ func (p *Planner) prepareChunk(chunk protocol.Chunk, flag protocol.ChunkFlags, b
 	return chunk
 }
 
-func (p *Planner) hasRoomFor(now time.Duration, header protocol.ChunkHeader) bool {
+func (p *Planner) hasCapacityFor(now time.Duration, header protocol.ChunkHeader) bool {
 	if now-getWriteTime(header) < minSkipDuration {
-		return p.window.hasRoomForFreshChunk(now, &p.input.rate)
+		return p.window.hasCapacityForFreshChunk(now, &p.input.rate)
 	}
-	return p.window.hasRoom(&p.input.rate)
+	return p.window.hasCapacity(&p.input.rate)
 }
 
 func (p *Planner) isHeadCopied() bool {
@@ -286,9 +286,9 @@ func (p *Planner) canSendHead(now time.Duration, buffer Buffer) bool {
 	case len(p.copyEnds) > 0 && p.streamNext-buffer.AckedPosition > maxUnackedCopyBytes:
 		return false
 	case p.isAhead:
-		return p.window.hasRoom(&p.input.rate)
+		return p.window.hasCapacity(&p.input.rate)
 	default:
-		return !p.mayOvertake(buffer) || p.hasRoomFor(now, p.head.ChunkHeader)
+		return !p.mayOvertake(buffer) || p.hasCapacityFor(now, p.head.ChunkHeader)
 	}
 }
 
@@ -353,7 +353,7 @@ func (p *Planner) shouldOvertake(now time.Duration, buffer Buffer) bool {
 		return false
 	case now < p.retryAt || !p.mayOvertake(buffer) || getWriteTime(keyframe)-getWriteTime(first.ChunkHeader) < minSkipDuration:
 		return false
-	case !p.window.isHeard(now) || !p.window.hasRoom(&p.input.rate):
+	case !p.window.hasRecentReceipt(now) || !p.window.hasCapacity(&p.input.rate):
 		return false
 	case !p.window.delivery.isMeasured():
 		return p.isAhead || p.isHeadCopied()

@@ -65,8 +65,8 @@ type window struct {
 	delivery rateMeter
 	// minDelay is the least time to the receipt of a chunk that was sent since returnedAt, or 0. That is the
 	// end of the last outage, after which the route may be another.
-	minDelay, roundTrip time.Duration
-	heardAt, returnedAt time.Duration
+	minDelay, roundTrip    time.Duration
+	receivedAt, returnedAt time.Duration
 }
 
 func (w *window) recordSend(now time.Duration, byteCount int) {
@@ -75,10 +75,10 @@ func (w *window) recordSend(now time.Duration, byteCount int) {
 }
 
 func (w *window) recordReceipt(now time.Duration, pendingBytes int64, roundTrip time.Duration) {
-	if now-w.heardAt > deliveryHorizon {
+	if now-w.receivedAt > deliveryHorizon {
 		w.minDelay, w.returnedAt = 0, now
 	}
-	w.heardAt, w.roundTrip = now, roundTrip
+	w.receivedAt, w.roundTrip = now, roundTrip
 	if w.sentBytes-pendingBytes <= w.deliveredBytes {
 		return
 	}
@@ -100,14 +100,14 @@ func (w *window) getBaseDelay() time.Duration {
 	return min(cmp.Or(w.minDelay, roundTrip), roundTrip+maxCommitDelay)
 }
 
-func (w *window) isHeard(now time.Duration) bool { return now-w.heardAt <= maxReceiptGap }
+func (w *window) hasRecentReceipt(now time.Duration) bool { return now-w.receivedAt <= maxReceiptGap }
 
-// hasRoom reports whether a chunk of a backlog may be sent.
-func (w *window) hasRoom(input *rateMeter) bool {
+// hasCapacity reports whether a chunk of a backlog may be sent.
+func (w *window) hasCapacity(input *rateMeter) bool {
 	return w.sentBytes-w.deliveredBytes < max(w.delivery.countBytes(w.getBaseDelay()+targetQueue), input.countBytes(max(w.getBaseDelay()+targetQueue, minWindowDuration)), minWindowBytes)
 }
 
-// hasRoomForFreshChunk applies to a chunk that nothing would overtake. In an outage that soon ceases to be true.
-func (w *window) hasRoomForFreshChunk(now time.Duration, input *rateMeter) bool {
-	return w.hasRoom(input) || w.isHeard(now) && w.sentBytes-w.deliveredBytes < max(input.countBytes(w.getBaseDelay()+freshWindowDuration), minFreshWindowBytes)
+// hasCapacityForFreshChunk applies to a chunk that nothing would overtake. In an outage that soon ceases to be true.
+func (w *window) hasCapacityForFreshChunk(now time.Duration, input *rateMeter) bool {
+	return w.hasCapacity(input) || w.hasRecentReceipt(now) && w.sentBytes-w.deliveredBytes < max(input.countBytes(w.getBaseDelay()+freshWindowDuration), minFreshWindowBytes)
 }

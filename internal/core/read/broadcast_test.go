@@ -19,13 +19,13 @@ import (
 // resumeReader continues to follow the broadcast at broadcastOffset, as a client does after a reconnect.
 func (c *cluster) resumeReader(node topology.NodeID, from, broadcastOffset protocol.Offset) *reader {
 	r := &reader{offset: from, broadcastOffset: broadcastOffset, receiveTimes: map[protocol.Offset]time.Duration{}}
-	c.GetNode(node).Run(func() { c.continueReading(c.engines[node].Egress, r, read.NoEnd) })
+	c.GetNode(node).Run(func() { c.continueReading(c.engines[node].Reads, r, read.NoEnd) })
 	c.waitUntilStopped(r)
 	return r
 }
 
 func (c *cluster) resolveSnapshot(node topology.NodeID) read.Snapshot {
-	snapshot, err := awaitResult(c, node, func(e *engine.Engine, done func(read.Snapshot, error)) { e.Egress.ResolveSnapshot(streamName, done) })
+	snapshot, err := awaitResult(c, node, func(e *engine.Engine, done func(read.Snapshot, error)) { e.Reads.ResolveSnapshot(streamName, done) })
 	require.NoError(c.t, err)
 	return snapshot
 }
@@ -118,7 +118,7 @@ func TestFollowerOfATimedOutBroadcastGetsAnError(t *testing.T) {
 	require.Equal(t, protocol.CodeIncomplete, protocol.GetCode(r.err))
 	require.Equal(t, end, r.offset)
 	_, err := awaitResult(c, "d/1", func(e *engine.Engine, done func(read.Extent, error)) {
-		e.Egress.OpenBroadcastRead(streamName, end, 0, done)
+		e.Reads.OpenBroadcastRead(streamName, end, 0, done)
 	})
 	require.Equal(t, protocol.CodeIncomplete, protocol.GetCode(err), "a continuation must fail before its reply begins")
 }
@@ -148,7 +148,7 @@ func TestSessionWithoutMediaDoesNotReopenTheLastBroadcast(t *testing.T) {
 	idle.connectTo("b/1")
 	for at, isPending := range map[time.Time]bool{endedAt: false, endedAt.Add(time.Second): true} {
 		position, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(read.Position, error)) {
-			e.Egress.FindEndTime(streamName, at, false, done)
+			e.Reads.FindEndTime(streamName, at, false, done)
 		})
 		require.NoError(t, err)
 		require.Equal(t, []any{p.acked, isPending, isPending}, []any{position.Offset, position.IsPending, position.IsOverdue})
@@ -165,7 +165,7 @@ func TestIsolatedNodeStopsServingItsCopy(t *testing.T) {
 	for isolatedAt := c.Now(); err == nil; c.RunFor(200 * time.Millisecond) {
 		require.Less(t, c.Now()-isolatedAt, 6*time.Second)
 		_, err = awaitResult(c, node, func(e *engine.Engine, done func([]protocol.Chunk, error)) {
-			e.Egress.FollowBroadcast(streamName, 0, 0, done)
+			e.Reads.FollowBroadcast(streamName, 0, 0, done)
 		})
 	}
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(err))
@@ -257,7 +257,7 @@ func TestNewFollowerIsBoundToTheLatestBroadcastDespiteAnUnloggedEnd(t *testing.T
 	c := startSeededCluster(t, 1, 1, getDefaultOptions)
 	hiddenEnd, revealEnd := c.hideLastEnd()
 	r := c.startReader("e/1", hiddenEnd, true)
-	keyframe, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindLatestKeyframe(streamName, done) })
+	keyframe, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(read.Position, error)) { e.Reads.FindLatestKeyframe(streamName, done) })
 	require.NoError(t, err)
 	require.True(t, c.RunUntil(5*time.Second, func() bool { return r.offset > hiddenEnd }))
 	revealEnd()

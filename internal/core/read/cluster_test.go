@@ -221,7 +221,7 @@ type reader struct {
 
 func (c *cluster) startReader(node topology.NodeID, from protocol.Offset, follow bool) *reader {
 	r := &reader{offset: from, receiveTimes: map[protocol.Offset]time.Duration{}}
-	service := c.engines[node].Egress
+	service := c.engines[node].Reads
 	c.GetNode(node).Run(func() {
 		service.OpenRead(streamName, from, follow, func(extent read.Extent, err error) {
 			r.err, r.isPrefix, r.broadcastOffset = err, extent.IsPrefix, extent.BroadcastOffset

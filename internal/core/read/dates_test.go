@@ -23,7 +23,7 @@ const maxTimeLag = 5 * time.Second
 func (r *recorder) listSegments() (segments []read.SegmentRange) {
 	snapshot := r.resolveSnapshot("d/1")
 	sealed, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func([]record.Descriptor, error)) {
-		e.Egress.ListSealedSegments(snapshot, snapshot.Record.SealedEnd, 1000, done)
+		e.Reads.ListSealedSegments(snapshot, snapshot.Record.SealedEnd, 1000, done)
 	})
 	require.NoError(r.t, err)
 	for _, descriptor := range sealed {
@@ -42,7 +42,7 @@ func (r *recorder) readTimes() (times []int64) {
 		for source.From < source.End {
 			chunks, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func([]protocol.Chunk, error)) {
 				var fetched []protocol.Chunk
-				e.Egress.FetchChunks(source, read.PurposeRepair, func(piece []protocol.Chunk, _ func()) { fetched = append(fetched, piece...) }, func(err error) { done(fetched, err) })
+				e.Reads.FetchChunks(source, read.PurposeRepair, func(piece []protocol.Chunk, _ func()) { fetched = append(fetched, piece...) }, func(err error) { done(fetched, err) })
 			})
 			require.NoError(r.t, err)
 			for _, chunk := range chunks {

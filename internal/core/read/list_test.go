@@ -17,7 +17,7 @@ import (
 
 func (c *cluster) listPage(query read.ListQuery) protocol.StreamList {
 	list, _ := awaitResult(c, "b/1", func(e *engine.Engine, done func(protocol.StreamList, error)) {
-		e.Egress.ListLiveStreams(query, func(list protocol.StreamList) { done(list, nil) })
+		e.Reads.ListLiveStreams(query, func(list protocol.StreamList) { done(list, nil) })
 	})
 	return list
 }
@@ -40,7 +40,7 @@ func TestListSearchesAndPagesFortyThousandStreams(t *testing.T) {
 		owned[ownerIndex] = append(owned[ownerIndex], all[index])
 	}
 	for index, node := range c.Nodes {
-		c.engines[node.ID].Egress.SetOwnedStreams(owned[index])
+		c.engines[node.ID].Reads.SetOwnedStreams(owned[index])
 	}
 	for search, expectedCount := range map[string]int{"": 40_000, "cREATOR-39": 1000, "7": 13_756, "39999": 1, "x": 0} {
 		listedCount, lastName := 0, ""
@@ -67,7 +67,7 @@ func TestListPagesTheLateStreams(t *testing.T) {
 		for index := nodeIndex; index < 1000; index += len(c.Nodes) {
 			owned = append(owned, protocol.LiveStream{Name: fmt.Sprintf("s%03d", index), BacklogMilliseconds: uint64(index % 333)})
 		}
-		c.engines[node.ID].Egress.SetOwnedStreams(owned)
+		c.engines[node.ID].Reads.SetOwnedStreams(owned)
 	}
 	query := read.ListQuery{MaxCount: 2, MinBacklogMilliseconds: 332}
 	page := c.listPage(query)
@@ -129,7 +129,7 @@ func (c *cluster) listWithFault(injectFault func()) protocol.StreamList {
 func TestListHasARollingStreamWhoseOwnerHasReplied(t *testing.T) {
 	c := startCluster(t, 1)
 	expected := protocol.StreamList{Streams: []protocol.LiveStream{c.startSegmentRoll()}}
-	require.Equal(t, expected, c.listWithFault(c.engines["b/1"].Egress.MarkPeersUnreachable))
+	require.Equal(t, expected, c.listWithFault(c.engines["b/1"].Reads.MarkPeersUnreachable))
 }
 
 func TestListNamesTheOwnerOfARollingStreamWhoseRecordItCannotRead(t *testing.T) {
@@ -148,8 +148,8 @@ func TestListNamesTheOwnerOfARollingStreamWhoseRecordItCannotRead(t *testing.T) 
 func TestListNamesTheUnreachableOwnerOfAStreamThatOnlyAReplicaReported(t *testing.T) {
 	c := startCluster(t, 1)
 	c.startSegmentRoll()
-	c.engines["a/1"].Egress.SetOwnedStreams(nil)
-	list := c.listWithFault(c.engines["b/1"].Egress.MarkPeersUnreachable)
+	c.engines["a/1"].Reads.SetOwnedStreams(nil)
+	list := c.listWithFault(c.engines["b/1"].Reads.MarkPeersUnreachable)
 	require.Empty(t, list.Streams)
 	require.Equal(t, []string{"a/1"}, list.UnreachableNodes)
 }
@@ -157,6 +157,6 @@ func TestListNamesTheUnreachableOwnerOfAStreamThatOnlyAReplicaReported(t *testin
 func TestListPrefersARollingOwnerToAnEarlierOwner(t *testing.T) {
 	c := startCluster(t, 1)
 	expected := c.startSegmentRoll()
-	c.engines["c/1"].Egress.SetOwnedStreams([]protocol.LiveStream{{Name: streamName, Owner: "c/1", Epoch: expected.Epoch - 1}})
+	c.engines["c/1"].Reads.SetOwnedStreams([]protocol.LiveStream{{Name: streamName, Owner: "c/1", Epoch: expected.Epoch - 1}})
 	require.Equal(t, []protocol.LiveStream{expected}, c.listPage(read.ListQuery{MaxCount: 1}).Streams)
 }

@@ -49,7 +49,7 @@ func (b *readBurst) startRead(node topology.NodeID, stream string, from, end pro
 			b.pendingCount--
 		}
 	}
-	readNext = func() { b.GetNode(node).Run(func() { b.engines[node].Egress.Read(stream, from, end, handleChunks) }) }
+	readNext = func() { b.GetNode(node).Run(func() { b.engines[node].Reads.Read(stream, from, end, handleChunks) }) }
 	readNext()
 }
 

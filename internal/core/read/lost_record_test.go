@@ -48,7 +48,7 @@ func TestRunningNodeForgetsABroadcastWhoseRecordWasLost(t *testing.T) {
 	c := startCluster(t, 2)
 	acceptor, survivor := c.findAcceptorAndOtherNode()
 	resolveSnapshot := func() (read.Snapshot, error) {
-		return awaitResult(c, survivor, func(e *engine.Engine, done func(read.Snapshot, error)) { e.Egress.ResolveSnapshot(streamName, done) })
+		return awaitResult(c, survivor, func(e *engine.Engine, done func(read.Snapshot, error)) { e.Reads.ResolveSnapshot(streamName, done) })
 	}
 	requireReadEnd(t, c.recordStream(2)[1].End, c.readToEnd(survivor, 0))
 
@@ -64,7 +64,7 @@ func TestRunningNodeForgetsABroadcastWhoseRecordWasLost(t *testing.T) {
 	written := p.writeDistinctChunk()
 	p.endStream()
 	chunks, err := awaitResult(c, survivor, func(e *engine.Engine, done func([]protocol.Chunk, error)) {
-		e.Egress.Read(streamName, written.Offset, written.End(), done)
+		e.Reads.Read(streamName, written.Offset, written.End(), done)
 	})
 	require.NoError(t, err)
 	require.Equal(t, written.Payload, chunks[0].Payload)
@@ -84,7 +84,7 @@ func TestSubscriptionDoesNotRestoreALostRecord(t *testing.T) {
 	c.loseOtherDisks(survivor)
 	c.RunFor(5 * time.Second) // The survivor's follower still subscribes with the lost record.
 	for _, node := range c.Nodes {
-		_, err := awaitResult(c, node.ID, func(e *engine.Engine, done func(read.Snapshot, error)) { e.Egress.ResolveSnapshot(streamName, done) })
+		_, err := awaitResult(c, node.ID, func(e *engine.Engine, done func(read.Snapshot, error)) { e.Reads.ResolveSnapshot(streamName, done) })
 		require.Equal(t, protocol.CodeNotFound, protocol.GetCode(err), "node=%s err=%v", node.ID, err)
 	}
 }
@@ -95,7 +95,7 @@ func TestPushOfALostSegmentIsNotReadAsTheNextBroadcast(t *testing.T) {
 	lost := c.startPublisher(acceptor, streamName)
 	require.True(t, c.RunUntil(5*time.Second, func() bool { return lost.acked >= 20*chunkBytes }))
 	_, err := awaitResult(c, survivor, func(e *engine.Engine, done func([]protocol.Chunk, error)) { // It starts a subscription.
-		e.Egress.Read(streamName, lost.connection.nextOffset+5*chunkBytes, read.NoEnd, done)
+		e.Reads.Read(streamName, lost.connection.nextOffset+5*chunkBytes, read.NoEnd, done)
 	})
 	require.NoError(t, err)
 	c.Network.Filter = func(packet world.Packet) world.Action {

@@ -30,7 +30,7 @@ func TestKeyframeJoinsShareOneScan(t *testing.T) {
 		r.GetNode(node).Run(func() {
 			for range 100 {
 				pendingCount++
-				r.engines[node].Egress.FindLatestKeyframe(streamName, func(position read.Position, err error) {
+				r.engines[node].Reads.FindLatestKeyframe(streamName, func(position read.Position, err error) {
 					pendingCount--
 					require.NoError(t, err)
 					require.GreaterOrEqual(t, position.Offset, lastKeyframe)

@@ -112,7 +112,7 @@ func (p *pieceSender) addPiece(t *transfer, chunks []protocol.Chunk) {
 	pieces := &p.queues[t.purpose].pieces
 	element := pieces.PushBack(waitingPiece{t, chunks, p.service.env.Now()})
 	t.cancelWait = func() { pieces.Remove(element) }
-	if priority := t.purpose.GetPriority(); p.link.HasRoom(priority) {
+	if priority := t.purpose.GetPriority(); p.link.HasCapacity(priority) {
 		p.sendNextPiece(t.purpose, priority)
 	} else {
 		p.updateWaiters(t.purpose)

@@ -38,7 +38,7 @@ func TestReadTakesTurnsWithManyRepairFetches(t *testing.T) {
 	node.Run(func() {
 		for index := range protocol.Offset(fetchCount) {
 			source := read.SegmentRange{Stream: streamName, Segment: segment, From: segment.End - (index+1)*fetchBytes, End: segment.End - index*fetchBytes}
-			c.engines[node.ID].Egress.FetchChunks(source, read.PurposeRepair, discardPiece, func(err error) {
+			c.engines[node.ID].Reads.FetchChunks(source, read.PurposeRepair, discardPiece, func(err error) {
 				require.NoError(t, err)
 				repairedCount++
 			})
@@ -62,9 +62,9 @@ func TestTransfersToACrashedNodeEnd(t *testing.T) {
 	}
 	c.RunFor(3 * time.Second)
 	node.Crash()
-	require.Positive(t, c.engines["a/1"].Egress.GetUsage().TransferCount)
+	require.Positive(t, c.engines["a/1"].Reads.GetUsage().TransferCount)
 	c.RunFor(5 * time.Second)
-	require.Zero(t, c.engines["a/1"].Egress.GetUsage())
+	require.Zero(t, c.engines["a/1"].Reads.GetUsage())
 }
 
 func discardPiece(_ []protocol.Chunk, ackPiece func()) { ackPiece() }

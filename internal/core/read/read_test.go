@@ -35,9 +35,9 @@ func (c *cluster) recordStream(segmentCount int) []record.Descriptor {
 
 func (c *cluster) listSealedSegments(before protocol.Offset, maxCount int) []record.Descriptor {
 	segments, err := awaitResult(c, "a/1", func(e *engine.Engine, done func([]record.Descriptor, error)) {
-		e.Egress.ResolveSnapshot(streamName, func(snapshot read.Snapshot, err error) {
+		e.Reads.ResolveSnapshot(streamName, func(snapshot read.Snapshot, err error) {
 			require.NoError(c.t, err)
-			e.Egress.ListSealedSegments(snapshot, before, maxCount, done)
+			e.Reads.ListSealedSegments(snapshot, before, maxCount, done)
 		})
 	})
 	require.NoError(c.t, err)
@@ -138,7 +138,7 @@ func TestReadCombinesCorruptCopiesAndReportsThem(t *testing.T) {
 		require.True(t, c.GetNode(replica.Node).Disk.CorruptChunk(key, protocol.Offset(index+1)*chunkBytes))
 	}
 	var damaged []record.SegmentKey
-	c.engines["a/1"].Egress.OnDamagedCopy(func(stream string, segment record.Descriptor) {
+	c.engines["a/1"].Reads.OnDamagedCopy(func(stream string, segment record.Descriptor) {
 		damaged = append(damaged, record.SegmentKey{Stream: stream, ID: segment.ID})
 	})
 	requireReadEnd(t, segment.End, c.readToEnd("a/1", 0))
@@ -226,7 +226,7 @@ func TestListLiveStreamsPagesAcrossOwners(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	listPage := func(after string) (entries []string, list protocol.StreamList) {
 		list, _ = awaitResult(c, "b/1", func(e *engine.Engine, done func(protocol.StreamList, error)) {
-			e.Egress.ListLiveStreams(read.ListQuery{After: after, MaxCount: 2}, func(list protocol.StreamList) { done(list, nil) })
+			e.Reads.ListLiveStreams(read.ListQuery{After: after, MaxCount: 2}, func(list protocol.StreamList) { done(list, nil) })
 		})
 		for _, stream := range list.Streams {
 			entries = append(entries, stream.Name+" "+stream.Owner)
@@ -255,7 +255,7 @@ func TestTinyChunksFitInMessages(t *testing.T) {
 	})
 	fetched, err := awaitResult(c, "b/1", func(e *engine.Engine, done func([]protocol.Chunk, error)) {
 		var pieces [][]protocol.Chunk
-		e.Egress.FetchChunks(source, read.PurposeRepair, func(piece []protocol.Chunk, _ func()) { pieces = append(pieces, piece) }, func(err error) {
+		e.Reads.FetchChunks(source, read.PurposeRepair, func(piece []protocol.Chunk, _ func()) { pieces = append(pieces, piece) }, func(err error) {
 			require.Len(t, slices.Concat(pieces...), chunkCount)
 			done(slices.MaxFunc(pieces, func(a, b []protocol.Chunk) int { return len(a) - len(b) }), err)
 		})

@@ -73,7 +73,7 @@ func TestStaleDescriptorWithAnUnresponsiveReplicaDoesNotDelayMarks(t *testing.T)
 	c.GetNode(stale.Replicas[0].Node).Crash()
 	startedAt := c.Now()
 	marks, err := awaitResult(c, c.findSiteWithoutReplica(&stale)[0], func(e *engine.Engine, done func([]protocol.ChunkHeader, error)) {
-		e.Egress.FetchMarks(read.SegmentRange{Stream: streamName, Segment: stale, End: stale.End}, done)
+		e.Reads.FetchMarks(read.SegmentRange{Stream: streamName, Segment: stale, End: stale.End}, done)
 	})
 	require.NoError(t, err)
 	require.Equal(t, stale.End, marks[len(marks)-1].End())

@@ -25,7 +25,7 @@ func TestLookupByTimeSurvivesAConcurrentTrim(t *testing.T) {
 		return world.Deliver
 	}
 	position, err := awaitResult(c, "e/1", func(e *engine.Engine, done func(read.Position, error)) {
-		e.Egress.FindStartTime(streamName, time.UnixMilli(1), done)
+		e.Reads.FindStartTime(streamName, time.UnixMilli(1), done)
 		e.Ingest.TrimStream(streamName, start, func(err error) {
 			require.NoError(t, err)
 			e.Lease.TrimDescriptors(streamName, start, func(err error) {

@@ -129,21 +129,21 @@ func (r *recorder) sendReport() {
 }
 
 func (r *recorder) findStart(at time.Time) read.Position {
-	position, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindStartTime(streamName, at, done) })
+	position, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Position, error)) { e.Reads.FindStartTime(streamName, at, done) })
 	require.NoError(r.t, err)
 	return position
 }
 
 func (r *recorder) findEnd(at time.Time, roundsUp bool) read.Position {
 	position, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Position, error)) {
-		e.Egress.FindEndTime(streamName, at, roundsUp, done)
+		e.Reads.FindEndTime(streamName, at, roundsUp, done)
 	})
 	require.NoError(r.t, err)
 	return position
 }
 
 func (r *recorder) findLatestKeyframe() int {
-	position, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindLatestKeyframe(streamName, done) })
+	position, err := awaitResult(r.cluster, "d/1", func(e *engine.Engine, done func(read.Position, error)) { e.Reads.FindLatestKeyframe(streamName, done) })
 	require.NoError(r.t, err)
 	return int(position.Offset / chunkBytes)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func (c *cluster) readOnce(node *world.Node, from, end protocol.Offset) ([]protocol.Chunk, error) {
-	return awaitResult(c, node.ID, func(e *engine.Engine, done func([]protocol.Chunk, error)) { e.Egress.Read(streamName, from, end, done) })
+	return awaitResult(c, node.ID, func(e *engine.Engine, done func([]protocol.Chunk, error)) { e.Reads.Read(streamName, from, end, done) })
 }
 
 func TestReadFromInsideAMaximumSizeChunk(t *testing.T) {
@@ -54,7 +54,7 @@ func TestBulkReadsSurviveLostAndReorderedPieces(t *testing.T) {
 		require.Less(t, burst.maxInterval, maxChunkInterval)
 		c.RunFor(time.Minute)
 		for _, node := range c.Nodes {
-			require.Zero(t, c.engines[node.ID].Egress.GetUsage(), "node %s", node.ID)
+			require.Zero(t, c.engines[node.ID].Reads.GetUsage(), "node %s", node.ID)
 		}
 	})
 }
@@ -95,7 +95,7 @@ func TestCanceledReadsLeaveTheDiskQueue(t *testing.T) {
 	bytesBySite, node, doneCount := c.countWideAreaBytes(), c.GetNode("e/1"), 0
 	for from := source.From; from < source.End; from += chunkBytes {
 		node.Run(func() {
-			cancel := c.engines[node.ID].Egress.Read(streamName, from, from+chunkBytes, func([]protocol.Chunk, error) { doneCount++ })
+			cancel := c.engines[node.ID].Reads.Read(streamName, from, from+chunkBytes, func([]protocol.Chunk, error) { doneCount++ })
 			node.Env.AfterFunc(5*maxLatency, cancel)
 		})
 	}
@@ -109,7 +109,7 @@ func TestCanceledReadsLeaveTheDiskQueue(t *testing.T) {
 func (c *cluster) fetchEach(sources []read.SegmentRange) (successCount int, lastError error) {
 	c.GetNode("e/1").Run(func() {
 		for index, source := range sources {
-			c.engines["e/1"].Egress.FetchChunks(source, read.PurposeRepair, discardPiece, func(err error) {
+			c.engines["e/1"].Reads.FetchChunks(source, read.PurposeRepair, discardPiece, func(err error) {
 				if err == nil {
 					successCount++
 				} else if index == len(sources)-1 {

@@ -39,8 +39,8 @@ type upstream struct {
 	// one of them, so its read lane opens during its takeover, and it pushes its first commit.
 	backups []topology.NodeID
 	// nextOffset follows the last chunk that was pushed, or is the highest watermark if that is higher.
-	nextOffset         protocol.Offset
-	renewedAt, heardAt time.Duration
+	nextOffset            protocol.Offset
+	renewedAt, receivedAt time.Duration
 	// silentAt is maxChunkGap after the last chunk, or the start of a subscription that has had none.
 	silentAt time.Duration
 	// isOwnerLost is set once neither chunks nor the owner's pongs arrive, and cleared once both do.
@@ -68,7 +68,7 @@ func (u *upstream) handleSegmentChange() {
 func (u *upstream) handlePush(from topology.NodeID, message *push) {
 	st, now := u.stream, u.stream.env.Now()
 	if from == u.source.node {
-		u.heardAt = now
+		u.receivedAt = now
 		if len(message.chunks) > 0 && getEnd(message.chunks) >= u.nextOffset && len(st.fetches) == 0 {
 			u.replacePrevious("")
 		}
@@ -112,9 +112,9 @@ func (u *upstream) handleTick(now time.Duration) {
 	switch source := u.chooseSource(); {
 	case source != u.source:
 		u.startSubscription(source)
-	case now-u.heardAt >= timeout+st.env.ReplyMargin:
+	case now-u.receivedAt >= timeout+st.env.ReplyMargin:
 		u.replaceSilentSource()
-	case now-u.renewedAt >= renewalInterval || now-max(u.heardAt, u.renewedAt) >= probeInterval:
+	case now-u.renewedAt >= renewalInterval || now-max(u.receivedAt, u.renewedAt) >= probeInterval:
 		u.renewSubscriptions()
 	}
 	u.updateBackups()
@@ -182,7 +182,7 @@ func (u *upstream) expectsHandoff() bool {
 
 func (u *upstream) startSubscription(source upstreamSource) {
 	now, last := u.stream.env.Now(), u.source.node
-	u.source, u.heardAt, u.silentAt, u.hasGap, u.lag.expectedWatermark = source, now, now, false, 0
+	u.source, u.receivedAt, u.silentAt, u.hasGap, u.lag.expectedWatermark = source, now, now, false, 0
 	if last != source.node {
 		u.replacePrevious(last)
 	}

@@ -219,7 +219,7 @@ func (c *testCluster) listDescriptors() []record.Descriptor {
 func (c *testCluster) readStream(from protocol.Offset) (data []byte, err error) {
 	for {
 		chunks, err := awaitResult(c, func(e *engine.Engine, done func([]protocol.Chunk, error)) {
-			e.Egress.Read(stream, from, protocol.Offset(len(c.published)), done)
+			e.Reads.Read(stream, from, protocol.Offset(len(c.published)), done)
 		})
 		if errors.Is(err, io.EOF) {
 			return data, nil

@@ -180,7 +180,7 @@ func (c *stripe) fetchBatch(release releaseSlot) {
 		c.salvageChunks(source.Replicas[0].Node, &salvageRequest{c.key, c.cursor, c.end}, handlePiece, finishFetch)
 		return
 	}
-	c.node.Egress.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.copies.getPriority(c.key)), handlePiece, finishFetch)
+	c.node.Reads.FetchChunks(read.SegmentRange{Stream: c.key.Stream, Segment: source, From: c.cursor, End: c.end}, getFetchPurpose(c.copies.getPriority(c.key)), handlePiece, finishFetch)
 }
 
 func (c *stripe) appendPiece(chunks []protocol.Chunk, done func(error)) {

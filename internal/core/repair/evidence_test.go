@@ -41,7 +41,7 @@ func (c *testCluster) corruptCopy(node *world.Node, sealed record.Descriptor, ch
 	sealed.Replicas = []record.Replica{{Node: node.ID}}
 	node.Run(func() {
 		source := read.SegmentRange{Stream: stream, Segment: sealed, From: offset, End: sealed.End}
-		c.engines[node].Egress.FetchChunks(source, read.PurposeRepair, func([]protocol.Chunk, func()) {}, func(error) {})
+		c.engines[node].Reads.FetchChunks(source, read.PurposeRepair, func([]protocol.Chunk, func()) {}, func(error) {})
 	})
 	c.RunFor(time.Second)
 }

@@ -64,7 +64,7 @@ func startStalledHandoff(t *testing.T, heldType string) *testCluster {
 
 func (c *testCluster) listLiveStreams() []protocol.LiveStream {
 	list, _ := awaitResult(c, func(e *engine.Engine, done func(protocol.StreamList, error)) {
-		e.Egress.ListLiveStreams(read.ListQuery{MaxCount: 1}, func(list protocol.StreamList) { done(list, nil) })
+		e.Reads.ListLiveStreams(read.ListQuery{MaxCount: 1}, func(list protocol.StreamList) { done(list, nil) })
 	})
 	return list.Streams
 }

@@ -79,7 +79,7 @@ func (t *throttle) startBatches() {
 			return
 		}
 		linkPriority := getFetchPurpose(priority).GetPriority()
-		if !link.HasRoom(linkPriority) {
+		if !link.HasCapacity(linkPriority) {
 			t.waiter.Wake = t.startBatches
 			link.Wait(linkPriority, &t.waiter)
 			return

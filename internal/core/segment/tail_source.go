@@ -147,7 +147,7 @@ func (r *Replica) reserveTail(node topology.NodeID, request *ReadTail) bool {
 		}
 		return tailBytes == 0 || request.From == reservation.pageStart && !reservation.isSuspended || r.admitNextPage(reservation, request)
 	}
-	if tailBytes == 0 || r.mustAwaitCopies(request.Key, node) || !r.hasRoomForTail(node, tailBytes) {
+	if tailBytes == 0 || r.mustAwaitCopies(request.Key, node) || !r.hasCapacityForTail(node, tailBytes) {
 		return false
 	}
 	isProbing := len(r.listCopies(request.Key)) >= maxCopiesPerTail
@@ -178,9 +178,9 @@ func (r *Replica) admitNextPage(reservation *tailReservation, request *ReadTail)
 	return !reservation.isSuspended
 }
 
-// hasRoomForTail makes long copies leave room for the shorter tail of a live encoder. For that it ignores the
+// hasCapacityForTail makes long copies leave room for the shorter tail of a live encoder. For that it ignores the
 // largest share of a node that may be overtaken.
-func (r *Replica) hasRoomForTail(node topology.NodeID, tailBytes protocol.Offset) bool {
+func (r *Replica) hasCapacityForTail(node topology.NodeID, tailBytes protocol.Offset) bool {
 	byteCount, shares := min(tailBytes, 2*maxCopyBytes), map[topology.NodeID]protocol.Offset{}
 	for _, reservation := range r.tailReservations {
 		if !reservation.isSuspended {

@@ -97,7 +97,7 @@ func (w *Writer) findCommitLink() *flow.Link {
 func (w *Writer) feedReplica(replica *replicaProgress) {
 	for !replica.isFailed && !replica.isLoading && replica.sent < min(w.getFeedEnd(replica), replica.synced+replicaWindowBytes) {
 		switch {
-		case !replica.link.HasRoom(replica.getSendPriority()):
+		case !replica.link.HasCapacity(replica.getSendPriority()):
 			replica.link.Wait(replica.getSendPriority(), &replica.waiter)
 			return
 		case len(replica.unsent) > 0 && replica.unsent[0].Offset == replica.sent:

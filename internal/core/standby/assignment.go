@@ -49,10 +49,10 @@ func (s *Session) rankStandby(node topology.NodeID, replicas []topology.NodeID) 
 	}.getValue()
 }
 
-// listCandidates returns the replicas and partners in other sites that serve clients.
+// listCandidates returns the replicas and replica candidates in other sites that serve clients.
 func (s *Session) listCandidates(replicas []topology.NodeID) []topology.NodeID {
 	service := s.service
-	return slices.DeleteFunc(append(service.Peers.ListPartners(), replicas...), func(node topology.NodeID) bool {
+	return slices.DeleteFunc(append(service.Peers.ListReplicaCandidates(), replicas...), func(node topology.NodeID) bool {
 		return !service.canServeClients(node) || service.getNode(node).Site == service.getNode(service.env.Self).Site
 	})
 }

@@ -60,11 +60,11 @@ func (s *Session) updateReturn() {
 	if now >= s.moveAdvisedAt+moveTimeout || !service.canServeClients(s.advice.MoveTo) {
 		s.advice.MoveTo = ""
 	}
-	if s.advice.MoveTo != "" || s.publisher.GetHome() == "" || now < s.returnAt || now < service.nextReturnAt {
+	if s.advice.MoveTo != "" || s.publisher.GetPreferredNode() == "" || now < s.returnAt || now < service.nextReturnAt {
 		return
 	}
 	service.nextReturnAt, s.returnAt = now+returnInterval, now+moveTimeout
-	s.adviseMove(service.chooseHomeNode(s.publisher.GetHome()))
+	s.adviseMove(service.chooseReturnTarget(s.publisher.GetPreferredNode()))
 	if s.advice.MoveTo != "" {
 		s.returnAt = now + returnRetryInterval
 	}
@@ -86,9 +86,9 @@ func (s *Session) chooseOnTimeNode() topology.NodeID {
 	}
 }
 
-// chooseHomeNode returns preferred, another node of its region, or "". Others substitute for it only
+// chooseReturnTarget returns preferred, another node of its region, or "". Others substitute for it only
 // while at least half of the region is stable, so that the first node to return does not get all sessions.
-func (s *Service) chooseHomeNode(preferred topology.NodeID) topology.NodeID {
+func (s *Service) chooseReturnTarget(preferred topology.NodeID) topology.NodeID {
 	var targets []topology.NodeID
 	region, nodeCount := s.getNode(preferred).Region, 0
 	for _, node := range s.env.Topology.Map().Nodes {

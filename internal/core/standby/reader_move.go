@@ -103,9 +103,9 @@ func (s *Service) handleReaderAdvice(from env.Sender, message *readerAdvice) {
 	}
 }
 
-// chooseReaderNode returns a random partner that is on time, in this region if possible, or "".
+// chooseReaderNode returns a random replica candidate that is on time, in this region if possible, or "".
 func (s *Service) chooseReaderNode() topology.NodeID {
-	candidates := slices.DeleteFunc(s.Peers.ListPartners(), func(node topology.NodeID) bool {
+	candidates := slices.DeleteFunc(s.Peers.ListReplicaCandidates(), func(node topology.NodeID) bool {
 		status := s.Peers.GetStatus(node)
 		return !s.canServeClients(node) || !s.Peers.IsHealthy(node) || status.IsDelayed || status.WasOutlier
 	})

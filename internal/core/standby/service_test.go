@@ -22,7 +22,7 @@ type idlePublisher struct {
 }
 
 func (*idlePublisher) GetStream() string                 { return "news" }
-func (*idlePublisher) GetHome() topology.NodeID          { return "" }
+func (*idlePublisher) GetPreferredNode() topology.NodeID { return "" }
 func (*idlePublisher) GetBitrate() int64                 { return flow.AssumedBitrate }
 func (*idlePublisher) EstimateBitrate() int64            { return flow.AssumedBitrate }
 func (*idlePublisher) GetLoad() int64                    { return flow.AssumedBitrate }

@@ -27,8 +27,8 @@ type Advice struct {
 // Publisher is the ingest side of a session.
 type Publisher interface {
 	GetStream() string
-	// GetHome returns the node of another region that the session left for a standby, or "".
-	GetHome() topology.NodeID
+	// GetPreferredNode returns the node of another region that the session left for a standby, or "".
+	GetPreferredNode() topology.NodeID
 	// GetBitrate returns bytes per second.
 	GetBitrate() int64
 	// EstimateBitrate returns flow.Session.EstimateBitrate, which may be too low for a late session.

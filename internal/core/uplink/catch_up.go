@@ -15,17 +15,17 @@ type catchUp struct {
 	hasSample bool
 	lag       time.Duration
 	// expectedLag is what remains, at lagSetAt, of the lag of an outage at the least rate of catching up.
-	expectedLag, lagSetAt, heardAt time.Duration
+	expectedLag, lagSetAt, receivedAt time.Duration
 }
 
 // SetLag reports the age of the oldest unacked byte. It precedes each Update from Resume on.
 func (s *Scheduler) SetLag(now, lag time.Duration) {
 	c := &s.catchUp
 	if !s.IsSilent(now) {
-		c.heardAt = now
+		c.receivedAt = now
 	}
 	c.expectedLag = min(lag, max(0, c.expectedLag-(now-c.lagSetAt)/catchUpDivisor))
-	if !c.hasSample || now-c.heardAt > minOutageDuration {
+	if !c.hasSample || now-c.receivedAt > minOutageDuration {
 		c.expectedLag = lag
 	}
 	c.lag, c.lagSetAt, c.hasSample = lag, now, true

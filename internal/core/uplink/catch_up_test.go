@@ -18,7 +18,7 @@ func countBacklogDials(properties TCPProperties, getLag func(now time.Duration) 
 	s.AddChunk(0, protocol.NewChunk(0, make([]byte, 500_000)))
 	s.TakeFrame(0)
 	for now := 10 * ms; now <= second; now += 10 * ms {
-		s.MarkHeard(now, c)
+		s.RecordReceipt(now, c)
 		s.SetLag(now, getLag(now))
 		dials, _ := s.Update(now)
 		dialCount += len(dials)

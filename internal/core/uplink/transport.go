@@ -115,7 +115,7 @@ func (c *Connection) SetQUICProgress(now time.Duration, progress QUICProgress) {
 	}
 	t.ackedBytes += progress.AckedBytes - c.ackedBytes
 	c.ackedBytes, c.lostPacketCount = progress.AckedBytes, progress.LostPacketCount
-	c.heardAt, c.isUnacked = max(c.heardAt, now-progress.AckAge), progress.Overdue > p.getSilenceTimeout()
+	c.receivedAt, c.isUnacked = max(c.receivedAt, now-progress.AckAge), progress.Overdue > p.getSilenceTimeout()
 }
 
 // TCPProgress is what the kernel knows of a TCP connection. Unlike the delay of a Receipt, that tells an

@@ -56,7 +56,7 @@ func (m *transportModel) getLag() time.Duration {
 
 func (m *transportModel) runFor(t *testing.T, duration time.Duration) {
 	for end := m.now + duration; m.now < end; m.now += busyPollInterval {
-		for ; time.Duration(m.addedCount)*chunkInterval <= m.now && m.HasRoom(m.written); m.addedCount++ {
+		for ; time.Duration(m.addedCount)*chunkInterval <= m.now && m.HasCapacity(m.written); m.addedCount++ {
 			m.AddChunk(m.now, protocol.NewChunk(m.written, make([]byte, transportChunkBytes)))
 			m.written += transportChunkBytes
 		}
@@ -112,7 +112,7 @@ func (m *transportModel) deliverFrames(t *testing.T) {
 		} else if c.isQUIC {
 			c.SetQUICProgress(m.now, QUICProgress{AckedBytes: m.ackedBytes[c], LostPacketCount: m.lostPacketCounts[c], RoundTrip: busyPollInterval, IsReordering: m.link.isReordering})
 		}
-		m.MarkHeard(m.now, c)
+		m.RecordReceipt(m.now, c)
 		m.HandleReceipt(m.now, receipt)
 	}
 }

@@ -27,7 +27,7 @@ type attempt struct {
 
 	mutex       sync.Mutex
 	status      publish.Status
-	members     []*member
+	connections []*attemptConnection
 	assembler   uplink.Assembler
 	isAppending bool
 	hasJoins    bool
@@ -39,18 +39,18 @@ type attempt struct {
 	blockedTime time.Duration
 	measuredAt  time.Time
 	// latest has carried the last Chunk or Piece.
-	latest *member
+	latest *attemptConnection
 }
 
-// member is one socket of an attempt, whose mutex guards the fields from progress on.
-type member struct {
+// attemptConnection is one socket of an attempt, whose mutex guards the fields from progress on.
+type attemptConnection struct {
 	attempt  *attempt
 	sender   *frameSender
 	progress protocol.ConnectionProgress
 	activeAt time.Time
 	// readingBytes is the length of the whole chunk that the socket is reading, or 0.
 	readingBytes int
-	// isReadingNext is set on at most one member, whose chunk must not wait for later ones.
+	// isReadingNext is set on at most one connection, whose chunk must not wait for later ones.
 	isReadingNext bool
 }
 
@@ -60,13 +60,13 @@ func newAttempt(connection *publish.Connection, ackedOffset protocol.Offset) *at
 	return a
 }
 
-// addMember makes sender report the attempt. At the limit it closes the socket that has been idle
+// addConnection makes sender report the attempt. At the limit it closes the socket that has been idle
 // longest, which is probably one that an outage has left behind.
-func (a *attempt) addMember(number uint32, sender *frameSender) (*member, error) {
+func (a *attempt) addConnection(number uint32, sender *frameSender) (*attemptConnection, error) {
 	a.statusMutex.Lock()
 	defer a.statusMutex.Unlock()
-	added := &member{attempt: a, sender: sender, progress: protocol.ConnectionProgress{Connection: number}, activeAt: time.Now()}
-	status, err := a.insertMember(added)
+	added := &attemptConnection{attempt: a, sender: sender, progress: protocol.ConnectionProgress{Connection: number}, activeAt: time.Now()}
+	status, err := a.insertConnection(added)
 	if err != nil {
 		return nil, err
 	}
@@ -74,25 +74,25 @@ func (a *attempt) addMember(number uint32, sender *frameSender) (*member, error)
 	return added, nil
 }
 
-func (a *attempt) insertMember(added *member) (publish.Status, error) {
+func (a *attempt) insertConnection(added *attemptConnection) (publish.Status, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.status.IsClosed {
 		return a.status, errAttemptClosed
 	}
-	if slices.ContainsFunc(a.members, func(m *member) bool { return m.progress.Connection == added.progress.Connection }) {
+	if slices.ContainsFunc(a.connections, func(c *attemptConnection) bool { return c.progress.Connection == added.progress.Connection }) {
 		return a.status, protocol.Errorf(protocol.CodeBadRequest, "the attempt already has connection=%d", added.progress.Connection)
 	}
-	if len(a.members) == protocol.MaxAttemptConnections {
-		a.removeMember(slices.MinFunc(a.members, func(x, y *member) int { return x.activeAt.Compare(y.activeAt) }))
+	if len(a.connections) == protocol.MaxAttemptConnections {
+		a.removeConnection(slices.MinFunc(a.connections, func(x, y *attemptConnection) int { return x.activeAt.Compare(y.activeAt) }))
 	}
-	a.members, a.hasJoins = append(slices.Clip(a.members), added), added.progress.Connection != 0
+	a.connections, a.hasJoins = append(slices.Clip(a.connections), added), added.progress.Connection != 0
 	return a.status, nil
 }
 
-// removeMember requires the mutex. It copies members, which sendStatus reads without it.
-func (a *attempt) removeMember(removed *member) {
-	a.members = slices.DeleteFunc(slices.Clone(a.members), func(m *member) bool { return m == removed })
+// removeConnection requires the mutex. It copies connections, which sendStatus reads without it.
+func (a *attempt) removeConnection(removed *attemptConnection) {
+	a.connections = slices.DeleteFunc(slices.Clone(a.connections), func(c *attemptConnection) bool { return c == removed })
 	if a.latest == removed {
 		a.latest = nil
 	}
@@ -106,14 +106,14 @@ func isAttemptError(cause error) bool {
 }
 
 // leave removes the socket, unless it is the last one or the attempt is closed.
-func (m *member) leave() (hasLeft bool) {
-	a := m.attempt
+func (c *attemptConnection) leave() (hasLeft bool) {
+	a := c.attempt
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.status.IsClosed || len(a.members) == 1 && a.members[0] == m {
+	if a.status.IsClosed || len(a.connections) == 1 && a.connections[0] == c {
 		return false
 	}
-	a.removeMember(m)
+	a.removeConnection(c)
 	return true
 }
 
@@ -129,10 +129,10 @@ func (a *attempt) sendStatus(status publish.Status) {
 		a.assembler.Close()
 	}
 	a.startAppending()
-	members, latest := a.members, a.latest
+	connections, latest := a.connections, a.latest
 	a.mutex.Unlock()
-	for _, m := range members {
-		m.sender.sendStatus(status, m == latest || latest == nil)
+	for _, c := range connections {
+		c.sender.sendStatus(status, c == latest || latest == nil)
 	}
 }
 
@@ -143,39 +143,39 @@ func (a *attempt) fillReceipt(receipt *protocol.Receipt) {
 	a.updateBlockedTime()
 	receipt.IsThrottled = a.blockedTime > throttleThreshold
 	receipt.Connections = receipt.Connections[:0]
-	for _, m := range a.members {
-		receipt.Connections = append(receipt.Connections, m.progress)
+	for _, c := range a.connections {
+		receipt.Connections = append(receipt.Connections, c.progress)
 	}
 }
 
 // reserveBuffer precedes the reading of a whole chunk. The chunks that other sockets are reading
 // count against the session's allowance, like those in the assembler.
-func (m *member) reserveBuffer(header protocol.ChunkHeader) (buffer *publish.Buffer, err error) {
-	a := m.attempt
+func (c *attemptConnection) reserveBuffer(header protocol.ChunkHeader) (buffer *publish.Buffer, err error) {
+	a := c.attempt
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	_, heldBytes, err := a.checkChunk(header)
 	if err != nil {
 		return nil, err
 	}
-	m.isReadingNext = header.Offset == a.assembler.GetNextOffset() && !slices.ContainsFunc(a.members, func(other *member) bool { return other.isReadingNext })
-	if !m.isReadingNext {
-		for _, other := range a.members {
+	c.isReadingNext = header.Offset == a.assembler.GetNextOffset() && !slices.ContainsFunc(a.connections, func(other *attemptConnection) bool { return other.isReadingNext })
+	if !c.isReadingNext {
+		for _, other := range a.connections {
 			heldBytes += other.readingBytes
 		}
 	}
-	m.readingBytes = int(header.Length)
+	c.readingBytes = int(header.Length)
 	a.runUnlocked(func() { buffer, err = a.connection.ReserveFurtherBuffer(int(header.Length), heldBytes) })
 	return buffer, err
 }
 
 // addChunk takes the ownership of buffer. It appends on the calling goroutine, so one socket with
 // whole chunks costs no wake-up, and gets backpressure from TCP.
-func (m *member) addChunk(chunk protocol.Chunk, buffer *publish.Buffer) error {
-	a := m.attempt
+func (c *attemptConnection) addChunk(chunk protocol.Chunk, buffer *publish.Buffer) error {
+	a := c.attempt
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	m.readingBytes, m.isReadingNext = 0, false
+	c.readingBytes, c.isReadingNext = 0, false
 	err := a.checkEnd(chunk.ChunkHeader)
 	if err != nil { // EndAt may have arrived during the read.
 		buffer.Release()
@@ -185,7 +185,7 @@ func (m *member) addChunk(chunk protocol.Chunk, buffer *publish.Buffer) error {
 	if err != nil {
 		return err
 	}
-	m.countFrame()
+	c.countFrame()
 	if !a.isAppending && a.hasWork() {
 		a.isAppending = true
 		a.appendNext()
@@ -196,8 +196,8 @@ func (m *member) addChunk(chunk protocol.Chunk, buffer *publish.Buffer) error {
 }
 
 // addPiece appends on another goroutine. The encoder would take a blocked socket for a lossy one.
-func (m *member) addPiece(piece *protocol.Piece) error {
-	a := m.attempt
+func (c *attemptConnection) addPiece(piece *protocol.Piece) error {
+	a := c.attempt
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var buffer *publish.Buffer
@@ -215,7 +215,7 @@ func (m *member) addPiece(piece *protocol.Piece) error {
 		err = a.assembler.AddPiece(piece, buffer)
 	}
 	if err == nil {
-		m.countFrame()
+		c.countFrame()
 		a.startAppending()
 	}
 	return err
@@ -250,9 +250,9 @@ func (a *attempt) endAfterLastChunk() error {
 
 // The remaining methods require the mutex.
 
-func (m *member) countFrame() {
-	m.progress.FrameCount++
-	m.activeAt, m.attempt.latest = time.Now(), m
+func (c *attemptConnection) countFrame() {
+	c.progress.FrameCount++
+	c.activeAt, c.attempt.latest = time.Now(), c
 }
 
 func (a *attempt) checkEnd(header protocol.ChunkHeader) error {

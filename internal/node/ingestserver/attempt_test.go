@@ -16,8 +16,8 @@ func TestSocketsOfAnAttemptShareItsBufferAllowance(t *testing.T) {
 	defer service.Close()
 	shared := newAttempt(service.Open(nil), 0)
 	for index := range 3 {
-		shared.members = append(shared.members, &member{attempt: shared})
-		buffer, err := shared.members[index].reserveBuffer(protocol.ChunkHeader{Offset: protocol.Offset(index * chunkBytes), Length: chunkBytes})
+		shared.connections = append(shared.connections, &attemptConnection{attempt: shared})
+		buffer, err := shared.connections[index].reserveBuffer(protocol.ChunkHeader{Offset: protocol.Offset(index * chunkBytes), Length: chunkBytes})
 		require.NoError(t, err)
 		require.Equal(t, index > 0, buffer != nil, "whether the chunk of socket %d is charged to the node's budget", index)
 		buffer.Release()

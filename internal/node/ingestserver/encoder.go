@@ -41,6 +41,6 @@ func (s *Server) serveEncoder(ctx context.Context, request encoderRequest) {
 	if receiver.removeAttempt != nil { // The attempt continues on the sockets that have joined it.
 		<-receiver.connection.Done()
 		receiver.removeAttempt()
-		receiver.member.attempt.workers.Wait()
+		receiver.attemptConnection.attempt.workers.Wait()
 	}
 }

@@ -84,7 +84,7 @@ func (r *attemptRegistry) waitForAttempt(key attemptKey, timeout time.Duration) 
 // startAttempt lists the attempt only after Start, because a Join may write at once.
 func (r *frameReceiver) startAttempt(hello *ingest.Hello) (err error) {
 	started := newAttempt(r.connection, hello.AckedOffset)
-	r.member, err = started.addMember(0, r.sender)
+	r.attemptConnection, err = started.addConnection(0, r.sender)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (r *frameReceiver) handleJoin(ctx context.Context, join *protocol.Join) err
 		return errAttemptClosed
 	}
 	r.markStarted()
-	r.member, err = joined.addMember(join.Connection, r.sender)
+	r.attemptConnection, err = joined.addConnection(join.Connection, r.sender)
 	if err != nil {
 		return err
 	}
@@ -132,11 +132,11 @@ func (r *frameReceiver) handleJoin(ctx context.Context, join *protocol.Join) err
 }
 
 func (r *frameReceiver) handlePiece(piece *protocol.Piece) error {
-	if r.member == nil {
+	if r.attemptConnection == nil {
 		return protocol.Errorf(protocol.CodeBadRequest, "Piece needs the subprotocol %s, and must follow Hello or Join", protocol.SubprotocolV2)
 	}
 	r.pollingStartsAt = time.Now().Add(pollingDelay)
-	err := r.member.addPiece(piece)
+	err := r.attemptConnection.addPiece(piece)
 	if err != nil {
 		return err
 	}
@@ -145,8 +145,8 @@ func (r *frameReceiver) handlePiece(piece *protocol.Piece) error {
 }
 
 func (r *frameReceiver) handleEndAt(end *protocol.EndAt) error {
-	if r.member == nil {
+	if r.attemptConnection == nil {
 		return protocol.Errorf(protocol.CodeBadRequest, "EndAt needs the subprotocol %s, and must follow Hello or Join", protocol.SubprotocolV2)
 	}
-	return r.member.attempt.setEndOffset(end.EndOffset)
+	return r.attemptConnection.attempt.setEndOffset(end.EndOffset)
 }

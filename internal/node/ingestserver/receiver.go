@@ -39,9 +39,9 @@ type frameReceiver struct {
 	connection *publish.Connection
 	isV2       bool
 	sender     *frameSender
-	// member is set by a Hello or Join of version 2. removeAttempt is set by that Hello.
-	member        *member
-	removeAttempt func()
+	// attemptConnection is set by a Hello or Join of version 2. removeAttempt is set by that Hello.
+	attemptConnection *attemptConnection
+	removeAttempt     func()
 
 	// keyGeneration is that of the current credential.
 	keyGeneration uint64
@@ -100,11 +100,11 @@ func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, f
 // returns nil if the attempt continues on other sockets.
 func (r *frameReceiver) closeSocket(cause error) *publish.Connection {
 	connection := r.connection
-	if member := r.sender.member.Load(); member != nil {
-		if !isAttemptError(cause) && member.leave() {
+	if attemptConnection := r.sender.attemptConnection.Load(); attemptConnection != nil {
+		if !isAttemptError(cause) && attemptConnection.leave() {
 			return nil
 		}
-		connection = member.attempt.connection
+		connection = attemptConnection.attempt.connection
 	}
 	connection.Close(cause)
 	return connection
@@ -135,15 +135,15 @@ func (r *frameReceiver) receiveFrame(ctx context.Context) error {
 // admitFrame fails once the socket has been refused, because an encoder can ignore its Refuse.
 func (r *frameReceiver) admitFrame(frame protocol.Frame) error {
 	// Connection.Write charges a new chunk, but an attempt discards a repeated one before that.
-	if _, isChunk := frame.(*protocol.Chunk); !isChunk || r.member != nil {
+	if _, isChunk := frame.(*protocol.Chunk); !isChunk || r.attemptConnection != nil {
 		err := r.admitted.ThrottleFrame()
 		if err != nil {
 			return err
 		}
 	}
 	connection := r.connection
-	if r.member != nil {
-		connection = r.member.attempt.connection
+	if r.attemptConnection != nil {
+		connection = r.attemptConnection.attempt.connection
 	}
 	return cmp.Or(context.Cause(r.tokenContext), connection.CheckOpen())
 }
@@ -253,8 +253,8 @@ func (r *frameReceiver) admitChunk(header protocol.ChunkHeader) (err error) {
 	if !r.isStarted || r.isEnding {
 		return protocol.Errorf(protocol.CodeBadRequest, "the chunk at offset=%d is not between a Hello with a resume token and End", header.Offset)
 	}
-	if r.member != nil {
-		r.buffer, err = r.member.reserveBuffer(header)
+	if r.attemptConnection != nil {
+		r.buffer, err = r.attemptConnection.reserveBuffer(header)
 	} else {
 		r.buffer, err = r.connection.ReserveBuffer(int(header.Length))
 	}
@@ -264,9 +264,9 @@ func (r *frameReceiver) admitChunk(header protocol.ChunkHeader) (err error) {
 func (r *frameReceiver) handleChunk(chunk *protocol.Chunk) error {
 	r.hasWholeChunks = true
 	buffer := r.buffer
-	if r.member != nil {
+	if r.attemptConnection != nil {
 		r.buffer = nil
-		return r.member.addChunk(*chunk, buffer)
+		return r.attemptConnection.addChunk(*chunk, buffer)
 	}
 	buffer.MarkFilled()
 	return r.connection.Write(*chunk)
@@ -277,8 +277,8 @@ func (r *frameReceiver) handleEnd() error {
 		return protocol.Errorf(protocol.CodeBadRequest, "End precedes a Hello with a resume token")
 	}
 	r.isEnding = true
-	if r.member != nil {
-		return r.member.attempt.endAfterLastChunk()
+	if r.attemptConnection != nil {
+		return r.attemptConnection.attempt.endAfterLastChunk()
 	}
 	r.connection.End()
 	return nil

@@ -7,7 +7,7 @@ import (
 )
 
 func (r *frameReceiver) handleReport(report *protocol.Report) error {
-	if r.member == nil {
+	if r.attemptConnection == nil {
 		return protocol.Errorf(protocol.CodeBadRequest, "Report needs the subprotocol %s, and must follow Hello or Join", protocol.SubprotocolV2)
 	}
 	err := report.Validate()
@@ -16,7 +16,7 @@ func (r *frameReceiver) handleReport(report *protocol.Report) error {
 	}
 	if len(report.WriteTimes) > 0 || time.Since(r.reportedAt) >= protocol.ReportInterval/10 { // Further reports would only load the event loop.
 		r.reportedAt = time.Now()
-		r.member.attempt.connection.ApplyReport(report)
+		r.attemptConnection.attempt.connection.ApplyReport(report)
 	}
 	return nil
 }
@@ -26,8 +26,8 @@ func (r *frameReceiver) handleHeartbeat() {
 		return
 	}
 	r.heartbeatAt = time.Now()
-	if r.member != nil {
-		r.member.attempt.connection.RecordHeartbeat()
+	if r.attemptConnection != nil {
+		r.attemptConnection.attempt.connection.RecordHeartbeat()
 	} else {
 		r.connection.RecordHeartbeat()
 	}

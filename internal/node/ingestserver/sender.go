@@ -27,8 +27,8 @@ type frameSender struct {
 	conn   *encoderConn
 	isV2   bool
 
-	// member is set once the socket belongs to a version 2 attempt.
-	member atomic.Pointer[member]
+	// attemptConnection is set once the socket belongs to a version 2 attempt.
+	attemptConnection atomic.Pointer[attemptConnection]
 
 	mutex         sync.Mutex
 	isJoin        bool
@@ -43,21 +43,21 @@ type frameSender struct {
 // observeConnection gets the statuses of the publish.Connection that was opened for this socket.
 func (s *frameSender) observeConnection(status publish.Status) {
 	s.mutex.Lock()
-	member, isJoin := s.member.Load(), s.isJoin
-	if member == nil {
+	attemptConnection, isJoin := s.attemptConnection.Load(), s.isJoin
+	if attemptConnection == nil {
 		s.sendChanges(status, true)
 	}
 	s.mutex.Unlock()
-	if member != nil && !isJoin {
-		member.attempt.sendStatus(status)
+	if attemptConnection != nil && !isJoin {
+		attemptConnection.attempt.sendStatus(status)
 	}
 }
 
 // attach switches to the statuses of an attempt. A joined socket gets its first Receipt at once.
-func (s *frameSender) attach(member *member, isJoin bool, status publish.Status) {
+func (s *frameSender) attach(attemptConnection *attemptConnection, isJoin bool, status publish.Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.member.Store(member)
+	s.attemptConnection.Store(attemptConnection)
 	s.isJoin = isJoin
 	if isJoin && !s.sent.IsClosed {
 		s.sent, s.tokenSentAt = publish.Status{IsResumed: true}, time.Now()
@@ -91,7 +91,7 @@ func (s *frameSender) sendRedirect(targetURL string) {
 // The remaining methods of frameSender require the mutex.
 
 func (s *frameSender) writeReceipt() {
-	s.member.Load().attempt.fillReceipt(&s.receipt)
+	s.attemptConnection.Load().attempt.fillReceipt(&s.receipt)
 	s.sendFrame(&s.receipt)
 	s.sendLiveStatus()
 	s.receiptSentAt = time.Now()
@@ -101,7 +101,7 @@ func (s *frameSender) sendChanges(status publish.Status, isInUse bool) {
 	if s.sent.IsClosed {
 		return
 	}
-	hasReceipts := s.member.Load() != nil
+	hasReceipts := s.attemptConnection.Load() != nil
 	previous := s.sent
 	s.sent, s.buffer = status, s.buffer[:0]
 	if status.IsResumed && !previous.IsResumed && !s.isJoin {

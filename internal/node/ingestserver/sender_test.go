@@ -58,9 +58,9 @@ func TestKnownIssueFullSocketDelaysTheReceiptsOfAnother(t *testing.T) {
 		a := newAttempt(nil, 0)
 		for number, socket := range []channelSocket{full, working} {
 			sender := &frameSender{socket: socket}
-			added := &member{attempt: a, sender: sender, progress: protocol.ConnectionProgress{Connection: uint32(number)}}
-			sender.member.Store(added)
-			a.members = append(a.members, added)
+			added := &attemptConnection{attempt: a, sender: sender, progress: protocol.ConnectionProgress{Connection: uint32(number)}}
+			sender.attemptConnection.Store(added)
+			a.connections = append(a.connections, added)
 		}
 		go a.sendStatus(publish.Status{})
 		synctest.Wait()

@@ -135,7 +135,7 @@ func (s *Service) WaitForReaderNotice(ctx context.Context, stream string, node t
 		checkState := func(owner protocol.OwnerState) {
 			if owner == protocol.OwnerSilent {
 				state.close()
-				s.engine.Egress.PrepareRead(stream)
+				s.engine.Reads.PrepareRead(stream)
 				done(protocol.Notice{Owner: owner}, nil)
 			}
 		}

@@ -13,7 +13,7 @@ const (
 	// maxLossBasedStripeCount applies without BBR, where a connection carries 5.6 Mbit/s at 80 ms and 0.1% loss.
 	maxLossBasedStripeCount = 8 * stripeCount
 	// maxAdditionalConnections limits the connections that a node has beyond the first of each link, in
-	// both directions. The media and read lanes to and from 12 partners need 240.
+	// both directions. The media and read lanes to and from 12 replica candidates need 240.
 	// They also take at most an eighth of the file descriptors.
 	maxAdditionalConnections = 400
 	// idleTimeout is the time without a write after which a data link, or a connection that it opened

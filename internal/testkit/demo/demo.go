@@ -43,11 +43,11 @@ func Run(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	fmt.Fprintln(output, "A reporter in Amsterdam streams at 6 Mbps. A viewer in Istanbul reads the stream live.")
-	narrator := newNarrator(output, parsed.Faults)
-	result, err := bench.RunLocal(ctx, bench.LocalOptions{UnplannedFaults: narrator.startedFaults, Options: bench.Options{
+	printer := newProgressPrinter(output, parsed.Faults)
+	result, err := bench.RunLocal(ctx, bench.LocalOptions{UnplannedFaults: printer.startedFaults, Options: bench.Options{
 		WorkloadText:     workloadText,
 		OnStage:          func(description string) { fmt.Fprintf(output, "\n%s\n", description) },
-		OnProgress:       narrator.printProgress,
+		OnProgress:       printer.printProgress,
 		ProgressInterval: progressInterval,
 		ReportsResumes:   true,
 	}})
@@ -111,8 +111,8 @@ func describeFaults(faults []workload.Fault) []event {
 	return events
 }
 
-// narrator prints faults and resumes in the order of their times, and starts ownerFaults.
-type narrator struct {
+// progressPrinter prints faults and resumes in the order of their times, and starts ownerFaults.
+type progressPrinter struct {
 	output        io.Writer
 	pending       []event
 	lastPrintTime time.Duration
@@ -124,35 +124,35 @@ type narrator struct {
 	lastTarget string
 }
 
-func newNarrator(output io.Writer, planned []workload.Fault) *narrator {
-	return &narrator{output: output, pending: describeFaults(planned), remainingFaults: ownerFaults, startedFaults: make(chan workload.Fault, len(ownerFaults))}
+func newProgressPrinter(output io.Writer, planned []workload.Fault) *progressPrinter {
+	return &progressPrinter{output: output, pending: describeFaults(planned), remainingFaults: ownerFaults, startedFaults: make(chan workload.Fault, len(ownerFaults))}
 }
 
 // startDueFault postpones a fault until the publisher has an owner that the previous one did not hit.
-func (n *narrator) startDueFault(elapsed time.Duration) {
-	if len(n.remainingFaults) == 0 || elapsed < n.remainingFaults[0].At.Duration || n.lastResume.Node.Site == n.lastTarget {
+func (p *progressPrinter) startDueFault(elapsed time.Duration) {
+	if len(p.remainingFaults) == 0 || elapsed < p.remainingFaults[0].At.Duration || p.lastResume.Node.Site == p.lastTarget {
 		return
 	}
-	fault := n.remainingFaults[0]
-	n.remainingFaults, n.lastTarget = n.remainingFaults[1:], n.lastResume.Node.Site
-	fault.Target, fault.At.Duration = workload.Selector(n.lastTarget), max(elapsed, n.lastResume.Time)
-	n.pending = append(n.pending, describeFaults([]workload.Fault{fault})...)
-	n.startedFaults <- fault
+	fault := p.remainingFaults[0]
+	p.remainingFaults, p.lastTarget = p.remainingFaults[1:], p.lastResume.Node.Site
+	fault.Target, fault.At.Duration = workload.Selector(p.lastTarget), max(elapsed, p.lastResume.Time)
+	p.pending = append(p.pending, describeFaults([]workload.Fault{fault})...)
+	p.startedFaults <- fault
 }
 
-func (n *narrator) printProgress(elapsed time.Duration, progress *load.Progress) {
+func (p *progressPrinter) printProgress(elapsed time.Duration, progress *load.Progress) {
 	for _, resume := range progress.Resumes {
-		n.pending = append(n.pending, event{resume.Time, fmt.Sprintf("OWNER   %s, epoch %d, from offset %s, after %v",
+		p.pending = append(p.pending, event{resume.Time, fmt.Sprintf("OWNER   %s, epoch %d, from offset %s, after %v",
 			resume.Node.Site, resume.Epoch, humanize.Comma(int64(resume.Offset)), resume.Delay.Round(time.Millisecond))})
-		n.lastResume = resume
+		p.lastResume = resume
 	}
-	n.startDueFault(elapsed)
-	if elapsed-n.lastPrintTime >= statusInterval {
-		n.pending = append(n.pending, event{elapsed, "        " + humanize.Bytes(progress.AckedBytes) + " acked"})
+	p.startDueFault(elapsed)
+	if elapsed-p.lastPrintTime >= statusInterval {
+		p.pending = append(p.pending, event{elapsed, "        " + humanize.Bytes(progress.AckedBytes) + " acked"})
 	}
-	slices.SortStableFunc(n.pending, func(a, b event) int { return cmp.Compare(a.time, b.time) })
-	for ; len(n.pending) > 0 && n.pending[0].time <= elapsed; n.pending = n.pending[1:] {
-		fmt.Fprintf(n.output, "%6.2f s  %s\n", n.pending[0].time.Seconds(), n.pending[0].description)
-		n.lastPrintTime = elapsed
+	slices.SortStableFunc(p.pending, func(a, b event) int { return cmp.Compare(a.time, b.time) })
+	for ; len(p.pending) > 0 && p.pending[0].time <= elapsed; p.pending = p.pending[1:] {
+		fmt.Fprintf(p.output, "%6.2f s  %s\n", p.pending[0].time.Seconds(), p.pending[0].description)
+		p.lastPrintTime = elapsed
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestFaultsTargetTheCurrentOwner(t *testing.T) {
-	n := newNarrator(io.Discard, nil)
+	n := newProgressPrinter(io.Discard, nil)
 	for _, step := range []struct {
 		elapsed                    time.Duration
 		resumedSite, expectedFault string

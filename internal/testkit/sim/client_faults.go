@@ -37,8 +37,8 @@ func (f *injector) delayHello(*world.Node) {
 	}
 }
 
-// duelTakeovers starts up to three attempts within the duration of one takeover.
-func (f *injector) duelTakeovers(*world.Node) {
+// raceTakeovers starts up to three attempts within the duration of one takeover.
+func (f *injector) raceTakeovers(*world.Node) {
 	for _, p := range f.drawStream().listPublishers() {
 		for range 1 + f.Random.IntN(3) {
 			f.AfterFunc(f.DrawDuration(4*f.scenario.maxLinkLatency), func() {

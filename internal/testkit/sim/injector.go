@@ -55,7 +55,7 @@ var faultTypes = []faultType{
 	{"connection_reset", 8, (*injector).resetConnection},
 	{"connection_stall", 8, (*injector).stallConnection},
 	{"late_hello", 6, (*injector).delayHello},
-	{"duelling_takeovers", 8, (*injector).duelTakeovers},
+	{"duelling_takeovers", 8, (*injector).raceTakeovers},
 	{"new_session", 3, (*injector).startSession},
 	{"abandoned_stream", 1, (*injector).abandonStream},
 	{"session_end", 2, (*injector).endSession},

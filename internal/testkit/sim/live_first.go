@@ -193,14 +193,14 @@ func (r *liveReader) sendRequest(node *world.Node) {
 	}
 	s.runOnEngine(node, func(e *engine.Engine) {
 		if !r.isOpen {
-			e.Egress.FindLiveStart(name, func(start read.Position, err error) {
+			e.Reads.FindLiveStart(name, func(start read.Position, err error) {
 				complete(func() {
 					r.isOpen, r.position, r.broadcastOffset = err == nil, read.LivePosition{Offset: start.Offset, Epoch: start.LiveEpoch}, start.BroadcastOffset
 				}, err)
 			})
 			return
 		}
-		e.Egress.FollowLive(name, r.position, r.broadcastOffset, 0, func(chunks []protocol.Chunk, err error) {
+		e.Reads.FollowLive(name, r.position, r.broadcastOffset, 0, func(chunks []protocol.Chunk, err error) {
 			complete(func() { r.applyReply(node, chunks, err) }, err)
 		})
 	})

@@ -62,7 +62,7 @@ func awaitCall[T any](c *liveCluster, start func(*engine.Engine, func(T, error))
 }
 
 func (c *liveCluster) followLive(from read.LivePosition) ([]protocol.Chunk, error) {
-	return awaitCall(c, func(e *engine.Engine, done func([]protocol.Chunk, error)) { e.Egress.FollowLive("s", from, 0, 0, done) })
+	return awaitCall(c, func(e *engine.Engine, done func([]protocol.Chunk, error)) { e.Reads.FollowLive("s", from, 0, 0, done) })
 }
 
 // manualEncoder sends exactly what its test says. Its chunks have liveChunkBytes, and are named by their index in the stream.
@@ -192,13 +192,13 @@ func (c *liveCluster) readAll(readFrom func(*engine.Engine, protocol.Offset, fun
 
 func (c *liveCluster) readRecording(end int) []protocol.Chunk {
 	return c.readAll(func(e *engine.Engine, from protocol.Offset, done func([]protocol.Chunk, error)) {
-		e.Egress.Read("s", from, protocol.Offset(end*liveChunkBytes), done)
+		e.Reads.Read("s", from, protocol.Offset(end*liveChunkBytes), done)
 	})
 }
 
 func (c *liveCluster) readLiveLog(log *oracle.Stream) []protocol.Chunk {
 	return c.readAll(func(e *engine.Engine, from protocol.Offset, done func([]protocol.Chunk, error)) {
-		e.Egress.ReadLiveLog(log.Name, from, done)
+		e.Reads.ReadLiveLog(log.Name, from, done)
 	})
 }
 
@@ -335,7 +335,7 @@ func TestLiveLogBeyondTheLimitIsDeleted(t *testing.T) {
 func TestLiveReadStartsAtAKeyframeAfterTheLiveLogIsTrimmed(t *testing.T) {
 	c := startLiveCluster(t)
 	requireStartOffset := func(expected protocol.Offset) {
-		start, err := awaitCall(c, func(e *engine.Engine, done func(read.Position, error)) { e.Egress.FindLiveStart("s", done) })
+		start, err := awaitCall(c, func(e *engine.Engine, done func(read.Position, error)) { e.Reads.FindLiveStart("s", done) })
 		require.NoError(t, err)
 		require.Equal(t, expected, start.Offset)
 	}
@@ -392,7 +392,7 @@ func TestLiveLogIsInNoListing(t *testing.T) {
 	c := startLiveCluster(t)
 	c.startAheadSession(0)
 	list, _ := awaitCall(c, func(e *engine.Engine, done func(protocol.StreamList, error)) {
-		e.Egress.ListLiveStreams(read.ListQuery{MaxCount: 10}, func(list protocol.StreamList) { done(list, nil) })
+		e.Reads.ListLiveStreams(read.ListQuery{MaxCount: 10}, func(list protocol.StreamList) { done(list, nil) })
 	})
 	require.Len(t, list.Streams, 1)
 	page, err := awaitCall(c, func(e *engine.Engine, done func(broadcast.Page, error)) {

@@ -45,7 +45,7 @@ func (r *reader) changeNode() {
 	r.node, r.session, r.target = next, nil, nil
 	s.runOnEngine(next, func(e *engine.Engine) {
 		if r.node == next && r.session == nil && !r.isStopped {
-			e.Egress.OpenRead(name, r.offset, true, func(read.Extent, error) {})
+			e.Reads.OpenRead(name, r.offset, true, func(read.Extent, error) {})
 			r.session = e.AdviseReader(name, func() protocol.Offset { return r.offset }, r.handleAdvice)
 		}
 	})

@@ -16,7 +16,7 @@ import (
 func (c *Cluster) readChunks(node *world.Node, stream *oracle.Stream, from, end protocol.Offset, done func([]protocol.Chunk, error)) {
 	read := stream.ObserveRead(from)
 	c.runOnEngine(node, func(e *engine.Engine) {
-		e.Egress.Read(stream.Name, from, end, func(chunks []protocol.Chunk, err error) {
+		e.Reads.Read(stream.Name, from, end, func(chunks []protocol.Chunk, err error) {
 			if c.config.Trace != nil {
 				c.Tracef("%s reader: stream %s from=%d bytes=%d error=%v", node.ID, stream.Name, from, protocol.CountPayloadBytes(chunks), err)
 			}
@@ -50,7 +50,7 @@ func (c *Cluster) readStream(node *world.Node, stream *oracle.Stream, done func(
 	}
 	observation := stream.ObserveRead(0)
 	c.runOnEngine(node, func(e *engine.Engine) {
-		e.Egress.ResolveSnapshot(stream.Name, func(snapshot read.Snapshot, err error) {
+		e.Reads.ResolveSnapshot(stream.Name, func(snapshot read.Snapshot, err error) {
 			c.Tracef("%s reader: stream %s committed_offset=%d error=%v", node.ID, stream.Name, snapshot.CommittedOffset, err)
 			if err != nil {
 				observation.CheckError(err)

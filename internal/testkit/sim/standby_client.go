@@ -27,10 +27,10 @@ type standbyClient struct {
 	onAck func()
 
 	// The rest belongs to connection.
-	detector *handoff.Detector
-	heardAt  time.Duration
-	timer    env.Timer
-	standby  *standbyLink
+	detector   *handoff.Detector
+	receivedAt time.Duration
+	timer      env.Timer
+	standby    *standbyLink
 	// dialCount identifies the latest round of dials, and dialed is its winner.
 	dialCount int
 	dialed    *world.Node
@@ -91,7 +91,7 @@ func (c *standbyClient) moveTo(node *world.Node) {
 	options.onHello = c.serveSession
 	c.closeStandby()
 	c.dialCount++
-	c.detector, c.heardAt = handoff.NewDetector(c.run.Now(), 2*options.latency), c.run.Now()
+	c.detector, c.receivedAt = handoff.NewDetector(c.run.Now(), 2*options.latency), c.run.Now()
 	c.connection = c.connect(node, options)
 	c.applyDecisions()
 }
@@ -114,7 +114,7 @@ func (c *standbyClient) serveSession(current *connection) {
 }
 
 func (c *standbyClient) handleReply() {
-	c.heardAt = c.run.Now()
+	c.receivedAt = c.run.Now()
 	c.onAck()
 	if c.connection.err != nil {
 		c.handleConnectionLoss()
@@ -206,7 +206,7 @@ func (c *standbyClient) applyDecisions() {
 		c.timer.Stop()
 	}
 	for !c.connection.isAbandoned || c.run.isCutFromClients[c.connection.node] {
-		action := c.detector.Decide(c.run.Now(), c.heardAt)
+		action := c.detector.Decide(c.run.Now(), c.receivedAt)
 		if action != handoff.Wait {
 			c.run.Tracef("%s encoder: stream %s takes action=%d", c.connection.node.ID, c.stream.Name, action)
 		}

@@ -6,14 +6,14 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
-// The gateways of a node are its partners, and one node of each region without a partner. Live chunks enter
+// The gateways of a node are its replica candidates, and one node of each region without a replica candidate. Live chunks enter
 // another region through one, so they need no new wide-area connection. See journal/reader-handoff.md.
 
-// refreshGateways replaces a gateway only once it is unhealthy, or its region has a partner.
+// refreshGateways replaces a gateway only once it is unhealthy, or its region has a replica candidate.
 func (m *Monitor) refreshGateways() {
 	isCovered := map[string]bool{m.self.Region: true}
-	for _, partner := range m.partners {
-		isCovered[partner.Region] = true
+	for _, replicaCandidate := range m.replicaCandidates {
+		isCovered[replicaCandidate.Region] = true
 	}
 	best := map[string]*peer{}
 	for _, known := range m.peers {
@@ -25,7 +25,7 @@ func (m *Monitor) refreshGateways() {
 			best[known.Region] = known
 		}
 	}
-	m.gateways = slices.Clone(m.partners)
+	m.gateways = slices.Clone(m.replicaCandidates)
 	for _, known := range m.peers {
 		isGateway := best[known.Region] == known
 		if isGateway && !known.isGateway {

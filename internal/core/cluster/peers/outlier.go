@@ -18,7 +18,7 @@ const (
 	absorptionTime = 3 * time.Second
 )
 
-var ejections = env.Metric{Name: "baton_ejections_total", Help: "Times that this node found itself or a partner to be an outlier."}
+var ejections = env.Metric{Name: "baton_ejections_total", Help: "Times that this node found itself or a replica candidate to be an outlier."}
 
 // ejection is the time for which a node that was an outlier gets no new work.
 type ejection struct{ endsAt, duration time.Duration }
@@ -134,7 +134,7 @@ func (m *Monitor) updateVerdict(known *peer, mayEject, isMostlyOnTime bool) {
 	switch {
 	case verdict == flow.VerdictOutlier && mayEject && isMostlyOnTime && m.flow.IsOnTime(),
 		verdict >= flow.VerdictLate && known.status.IsOutlier,
-		link.IsOverloaded() && mayEject && slices.ContainsFunc(m.partners, m.canTakeCopies):
+		link.IsOverloaded() && mayEject && slices.ContainsFunc(m.replicaCandidates, m.canTakeCopies):
 		m.eject(&known.ejection)
 	}
 	known.sentVerdict = verdict
@@ -181,10 +181,10 @@ func (m *Monitor) isAbsorbingFailure() bool {
 	return len(m.silentPeers) > 0 && !slices.ContainsFunc(m.silentPeers, func(known *peer) bool { return known.Region != m.silentPeers[0].Region })
 }
 
-// removeFormerNeighbors keeps the partners, and the nodes that append to this one or to which it appends.
+// removeFormerNeighbors keeps the replica candidates, and the nodes that append to this one or to which it appends.
 func (m *Monitor) removeFormerNeighbors() {
 	m.neighbors = slices.DeleteFunc(m.neighbors, func(known *peer) bool {
-		known.isNeighbor = m.byID[known.ID] == known && (known.isPartner || known.sentVerdict != flow.VerdictNone || known.receivedVerdict != flow.VerdictNone)
+		known.isNeighbor = m.byID[known.ID] == known && (known.isReplicaCandidate || known.sentVerdict != flow.VerdictNone || known.receivedVerdict != flow.VerdictNone)
 		return !known.isNeighbor
 	})
 }

@@ -134,7 +134,7 @@ func TestPlacementKeepsSlowDiskAsThirdCopy(t *testing.T) {
 	require.Equal(t, []string{"a0", "c0", "b0"}, c.chooseNodes("a0"))
 }
 
-func TestNodesOfOneRegionChooseDifferentPartners(t *testing.T) {
+func TestNodesOfOneRegionChooseDifferentReplicaCandidates(t *testing.T) {
 	c := startCluster(3, 4)
 	for index := range 4 {
 		expected := []string{fmt.Sprint("a", index), fmt.Sprint("b", index), fmt.Sprint("c", index)}
@@ -142,7 +142,7 @@ func TestNodesOfOneRegionChooseDifferentPartners(t *testing.T) {
 	}
 }
 
-func TestBurstSpreadsOverPartners(t *testing.T) {
+func TestBurstSpreadsOverReplicaCandidates(t *testing.T) {
 	c := startCluster(3, 4)
 	counts := map[topology.NodeID]int{}
 	for range 48 {
@@ -172,7 +172,7 @@ func TestStalledNodeIsAvoidedTemporarily(t *testing.T) {
 	c := startCluster(3, 1)
 	c.monitors["a0"].ReportStall("b0")
 	require.Equal(t, []string{"a0", "c0"}, c.chooseNodes("a0"))
-	c.RunFor(suspicionDuration + partnerRefreshInterval)
+	c.RunFor(suspicionDuration + replicaCandidateRefreshInterval)
 	require.Equal(t, []string{"a0", "b0", "c0"}, c.chooseNodes("a0"))
 }
 

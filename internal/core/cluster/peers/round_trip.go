@@ -8,7 +8,7 @@ import (
 const (
 	// roundTripDrift is the rate at which the estimate rises in any case. A standing queue raises it no faster.
 	roundTripDrift = 0.002
-	// routeSampleCount pongs of a partner span 3 s, and so a keyframe of each stream.
+	// routeSampleCount pongs of a replica candidate span 3 s, and so a keyframe of each stream.
 	routeSampleCount = 8
 	// A queue is taken to be at most maxQueueSpreadRatio times as long as it varies in that time.
 	maxQueueSpreadRatio = 8

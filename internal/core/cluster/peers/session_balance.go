@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A node has room for new sessions up to maxSessionImbalance times the mean of the partners, plus sessionMargin.
+	// A node has room for new sessions up to maxSessionImbalance times the mean of the replica candidates, plus sessionMargin.
 	maxSessionImbalance, sessionMargin = 1.1, 8 * flow.AssumedBitrate
-	// Moves may fill a node to moveMarginRatio above the median of the partners, and at least to minMoveMarginCount sessions above it.
+	// Moves may fill a node to moveMarginRatio above the median of the replica candidates, and at least to minMoveMarginCount sessions above it.
 	moveMarginRatio, minMoveMarginCount = 0.25, 4
 	// arrivalTime covers a client's handshake, and the heartbeat that then shows its session.
 	arrivalTime = 1500 * time.Millisecond
@@ -42,23 +42,23 @@ func (m *Monitor) acceptsSession(known *peer, loadLimit int64) bool {
 	return m.isSessionTarget(known) && !m.isStatusOutdated(known) && isFasterOrIdle && m.getSessionLoad(known) <= loadLimit
 }
 
-// canMoveSessions reports that the shortage is this node's own, and that a partner has room for its sessions.
+// canMoveSessions reports that the shortage is this node's own, and that a replica candidate has room for its sessions.
 func (m *Monitor) canMoveSessions() bool {
 	loadLimit := m.getMoveLimit()
-	return m.isMostlyOnTime && slices.ContainsFunc(m.partners, func(known *peer) bool {
+	return m.isMostlyOnTime && slices.ContainsFunc(m.replicaCandidates, func(known *peer) bool {
 		return known.Site != m.self.Site && known.ClientURL != "" && m.acceptsSession(known, loadLimit)
 	})
 }
 
-// getMoveLimit uses the median of all partners, which moves do not raise. A node is on time until it is full, so that
-// says nothing about its room. The margin lets four partners take all sessions of this node.
+// getMoveLimit uses the median of all replica candidates, which moves do not raise. A node is on time until it is full, so that
+// says nothing about its room. The margin lets four replica candidates take all sessions of this node.
 func (m *Monitor) getMoveLimit() int64 {
-	m.refreshPartners()
-	if len(m.partners) == 0 {
+	m.refreshReplicaCandidates()
+	if len(m.replicaCandidates) == 0 {
 		return 0
 	}
-	loads := make([]int64, len(m.partners))
-	for index, known := range m.partners {
+	loads := make([]int64, len(m.replicaCandidates))
+	for index, known := range m.replicaCandidates {
 		loads[index] = known.status.PublishedRate
 	}
 	slices.Sort(loads)
@@ -88,14 +88,14 @@ func (m *Monitor) AddSession(node topology.NodeID, bytesPerSecond int64) {
 	}
 }
 
-// ChooseRedirect returns the partner in this region that a new session should use instead, or "".
+// ChooseRedirect returns the replica candidate in this region that a new session should use instead, or "".
 func (m *Monitor) ChooseRedirect() topology.NodeID {
-	m.refreshPartners()
-	targets := slices.DeleteFunc(slices.Clone(m.partners), func(known *peer) bool {
+	m.refreshReplicaCandidates()
+	targets := slices.DeleteFunc(slices.Clone(m.replicaCandidates), func(known *peer) bool {
 		return known.Region != m.self.Region || known.ClientURL == "" || !m.isSessionTarget(known)
 	})
-	lacksRoom := m.IsOutlier() || !m.flow.HasSmallSessions() && m.flow.CheckAdmission(false) != nil
-	if len(targets) == 0 || !lacksRoom && m.isBalancedWith(targets) {
+	lacksCapacity := m.IsOutlier() || !m.flow.HasSmallSessions() && m.flow.CheckAdmission(false) != nil
+	if len(targets) == 0 || !lacksCapacity && m.isBalancedWith(targets) {
 		return ""
 	}
 	target := slices.MinFunc(targets, func(a, b *peer) int { return cmp.Compare(m.getSessionLoad(a), m.getSessionLoad(b)) })

@@ -30,7 +30,7 @@ func (c *testCluster) fillNode(owner, target topology.NodeID) (moveCount int) {
 	return moveCount
 }
 
-func TestOnlyHealthyPartnerTakesAQuarterMoreSessions(t *testing.T) {
+func TestOnlyHealthyReplicaCandidateTakesAQuarterMoreSessions(t *testing.T) {
 	c := startCluster(4, 1)
 	c.openSessions(100)
 	c.monitors["a0"].ReportStall("c0")
@@ -43,7 +43,7 @@ func TestOnlyHealthyPartnerTakesAQuarterMoreSessions(t *testing.T) {
 	require.InDelta(t, 25, c.fillNode("a0", "b0"), 1)
 }
 
-func TestStarvedNodeMovesNoSessionToAPartnerThatHasNotAnsweredSince(t *testing.T) {
+func TestStarvedNodeMovesNoSessionToAReplicaCandidateThatHasNotAnsweredSince(t *testing.T) {
 	c := startCluster(4, 1)
 	m, node := c.monitors["a0"], c.GetNode("a0")
 	node.Run(func() { m.flow.RecordGrowth(flow.AssumedBitrate) }) // It starts the ticks.

@@ -17,12 +17,12 @@ func (m *Monitor) GetNode(node topology.NodeID) topology.Node {
 	return topology.Node{}
 }
 
-// ListPartners returns the nodes on which this one places segments, best first.
-func (m *Monitor) ListPartners() []topology.NodeID {
-	m.refreshPartners()
-	nodes := make([]topology.NodeID, len(m.partners))
-	for index, partner := range m.partners {
-		nodes[index] = partner.ID
+// ListReplicaCandidates returns the nodes on which this one places segments, best first.
+func (m *Monitor) ListReplicaCandidates() []topology.NodeID {
+	m.refreshReplicaCandidates()
+	nodes := make([]topology.NodeID, len(m.replicaCandidates))
+	for index, replicaCandidate := range m.replicaCandidates {
+		nodes[index] = replicaCandidate.ID
 	}
 	return nodes
 }

@@ -78,7 +78,7 @@ func (m *Monitor) announceStorageState() {
 
 // OnPreviousVersion registers observer for the last version that each peer heard from an earlier
 // boot of this node. Every pong of such a peer repeats it.
-func (m *Monitor) OnPreviousVersion(observer func(peer topology.NodeID, heard StorageVersion)) {
+func (m *Monitor) OnPreviousVersion(observer func(peer topology.NodeID, reported StorageVersion)) {
 	m.versionObservers = append(m.versionObservers, observer)
 }
 
@@ -89,10 +89,10 @@ func (m *Monitor) getPreviousVersion(node topology.NodeID) StorageVersion {
 	return StorageVersion{}
 }
 
-func (m *Monitor) reportPreviousVersion(peer topology.NodeID, heard StorageVersion) {
+func (m *Monitor) reportPreviousVersion(peer topology.NodeID, reported StorageVersion) {
 	for _, observer := range m.versionObservers {
-		if heard.Boot != 0 {
-			observer(peer, heard)
+		if reported.Boot != 0 {
+			observer(peer, reported)
 		}
 	}
 }

@@ -28,7 +28,7 @@ type readHandler struct {
 func (h *readHandler) start() {
 	stream := h.reader.Publisher.Stream
 	h.onClose = func() { h.isDone = true }
-	h.engine.Egress.OpenRead(stream, h.offset, true, func(read.Extent, error) {
+	h.engine.Reads.OpenRead(stream, h.offset, true, func(read.Extent, error) {
 		if h.isDone {
 			return
 		}
@@ -57,7 +57,7 @@ func (h *readHandler) writeChunks(chunks []protocol.Chunk) {
 		h.node.Env.AfterFunc(writePollInterval, func() { h.writeChunks(chunks) })
 		return
 	}
-	h.engine.Egress.Read(h.reader.Publisher.Stream, h.offset, read.NoEnd, func(chunks []protocol.Chunk, _ error) {
+	h.engine.Reads.Read(h.reader.Publisher.Stream, h.offset, read.NoEnd, func(chunks []protocol.Chunk, _ error) {
 		h.node.Env.AfterFunc(time.Millisecond, func() { h.writeChunks(chunks) })
 	})
 }

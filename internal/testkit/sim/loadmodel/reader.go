@@ -127,7 +127,7 @@ func (r *Reader) openStandby(readerID uint32) {
 	r.standby = c.dial(r.home, c.GetNode(r.standbyNode), func(s *socket) {
 		checkState := func(state protocol.OwnerState) {
 			if state == protocol.OwnerSilent {
-				s.engine.Egress.PrepareRead(r.Publisher.Stream)
+				s.engine.Reads.PrepareRead(r.Publisher.Stream)
 				s.sendDown(func() { r.handleSilence(s, c.Now()+readerStandbyDelay) })
 			}
 		}

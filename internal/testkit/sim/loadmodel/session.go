@@ -39,7 +39,7 @@ func (s *session) disconnect() {
 func (s *session) sendFrame(handle func()) {
 	s.sentAt = s.publisher.cluster.Now()
 	s.sendDown(func() {
-		s.publisher.heardAt = s.publisher.cluster.Now()
+		s.publisher.receivedAt = s.publisher.cluster.Now()
 		handle()
 	})
 }

@@ -19,10 +19,10 @@ const dialStagger = 100 * time.Millisecond
 
 // supervisor carries out the actions of a handoff.Detector. In its frames, a node's URL is the node's ID.
 type supervisor struct {
-	detector *handoff.Detector
-	heardAt  time.Duration
-	timer    env.Timer
-	standby  *socket
+	detector   *handoff.Detector
+	receivedAt time.Duration
+	timer      env.Timer
+	standby    *socket
 	// watch belongs to the node of standby.
 	watch *standby.Watch
 	// dials are the sockets of the current round, and dialed is the first that opened.
@@ -33,7 +33,7 @@ type supervisor struct {
 func (p *Publisher) startSupervision(current *session) {
 	p.stopSupervision()
 	now := p.cluster.Now()
-	p.session, p.detector, p.heardAt = current, handoff.NewDetector(now, 2*current.latency), now
+	p.session, p.detector, p.receivedAt = current, handoff.NewDetector(now, 2*current.latency), now
 	p.applyDecisions()
 }
 
@@ -179,7 +179,7 @@ func (p *Publisher) applyDecisions() {
 		p.timer.Stop()
 	}
 	for c := p.cluster; ; {
-		switch p.detector.Decide(c.Now(), p.heardAt) {
+		switch p.detector.Decide(c.Now(), p.receivedAt) {
 		case handoff.Wait:
 			p.timer = c.AfterFunc(p.detector.GetDeadline()-c.Now(), p.applyDecisions)
 			return

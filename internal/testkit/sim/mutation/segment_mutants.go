@@ -125,7 +125,7 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S4 pace the tail", File: "core/segment/writer_send.go", Test: "testkit/sim.TestLargeTailIsPaced",
-		Original:    "min(w.getFeedEnd(replica), replica.synced+replicaWindowBytes) {\n\t\tswitch {\n\t\tcase !replica.link.HasRoom(replica.getSendPriority()):",
+		Original:    "min(w.getFeedEnd(replica), replica.synced+replicaWindowBytes) {\n\t\tswitch {\n\t\tcase !replica.link.HasCapacity(replica.getSendPriority()):",
 		Replacement: "w.getFeedEnd(replica) {\nswitch {\ncase false:",
 		MoreEdits: []Edit{{
 			File:     "core/segment/tail_read.go",
@@ -234,7 +234,7 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S7 a failed register write is fatal", File: "core/lease/table.go", Test: "core/lease.TestVoteWhoseSyncFailsIsNotSent",
-		Original:    "if t.recordError(err); t.err == nil {",
+		Original:    "t.recordError(err)\n\t\tif t.err == nil {",
 		Replacement: "if true {",
 	},
 	{

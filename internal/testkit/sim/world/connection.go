@@ -19,7 +19,7 @@ const (
 	lossFactor, recoveryGain, lossMemory = 0.7, 0.1, 2 * time.Second
 
 	// Between nodes, each lane but the first has laneSocketCount sockets, which close after laneIdleTimeout.
-	// Package transport opens fewer within a site and for a lane without a backlog that leads to no partner. The
+	// Package transport opens fewer within a site and for a lane without a backlog that leads to no replica candidate. The
 	// model also omits its limit of 400 additional sockets, and its redials. See journal/peer-links.md.
 	laneSocketCount, laneIdleTimeout = 6, 30 * time.Second
 )

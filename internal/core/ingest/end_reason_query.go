@@ -13,11 +13,11 @@ import (
 // A takeover waits for no old owner, so it cannot know why the previous connection ended. Its node
 // asks afterwards, and corrects the record.
 const (
-	inquiryTimeout = 2 * time.Second
-	// maxInquiryCount bounds the requests to a node that answers only heartbeats.
-	maxInquiryCount = 3
-	// inquiryWindow is the age up to which a takeover repeats the inquiry of a predecessor, which may not have finished it.
-	inquiryWindow = 2 * inquiryTimeout
+	endReasonQueryTimeout = 2 * time.Second
+	// maxEndReasonQueryCount bounds the requests to a node that answers only heartbeats.
+	maxEndReasonQueryCount = 3
+	// endReasonQueryWindow is the age up to which a takeover repeats the query of a predecessor, which may not have finished it.
+	endReasonQueryWindow = 2 * endReasonQueryTimeout
 	// endRetention is how long a node remembers a connection whose end it could not record.
 	endRetention = 10 * time.Minute
 	// minTimeCorrection is the error of an end time that is worth a record version.
@@ -62,12 +62,12 @@ func (o *Owner) rememberEnd(cause error) {
 	s.env.AfterFunc(endRetention, func() { delete(s.unrecordedEnds, key) })
 }
 
-// startInquiries follows a takeover.
-func (o *Owner) startInquiries() {
-	connections, oldest := o.chosen.Connections, o.service.GetTime().Add(-inquiryWindow).UnixMilli()
+// queryEndReasons follows a takeover.
+func (o *Owner) queryEndReasons() {
+	connections, oldest := o.chosen.Connections, o.service.GetTime().Add(-endReasonQueryWindow).UnixMilli()
 	for index := len(connections) - 2; index >= 0 && connections[index+1].StartedAt > oldest; index-- {
-		if ended := connections[index]; ended.Boot != 0 && o.needsInquiry(ended) {
-			o.service.sendInquiry(o.hello.Stream, ended, maxInquiryCount, func(corrected record.Connection) {
+		if ended := connections[index]; ended.Boot != 0 && o.needsEndReasonQuery(ended) {
+			o.service.sendEndReasonQuery(o.hello.Stream, ended, maxEndReasonQueryCount, func(corrected record.Connection) {
 				o.connection.corrections = append(o.connection.corrections, corrected)
 				o.submitCorrections()
 			})
@@ -75,32 +75,32 @@ func (o *Owner) startInquiries() {
 	}
 }
 
-// needsInquiry reports whether the node of ended may know another reason. A seal records protocol.ReasonNodeLost
+// needsEndReasonQuery reports whether the node of ended may know another reason. A seal records protocol.ReasonNodeLost
 // without evidence, and this takeover may have preempted its correction.
-func (o *Owner) needsInquiry(ended record.Connection) bool {
+func (o *Owner) needsEndReasonQuery(ended record.Connection) bool {
 	if ended.EndReason == protocol.ReasonNodeLost {
 		return o.service.peers.GetStatus(ended.Node).Boot == ended.Boot && !o.isNodeLost(ended)
 	}
 	return ended.EndReason == protocol.ReasonReconnected || ended.EndReason == protocol.CodeSessionReplaced
 }
 
-// inquireAfterExpiry follows a seal that found the last connection of chosen open. An owner that had lost its
+// queryEndReasonAfterExpiry follows a seal that found the last connection of chosen open. An owner that had lost its
 // quorum still knows when its input stopped.
-func (s *Service) inquireAfterExpiry(stream string, chosen record.Record) {
+func (s *Service) queryEndReasonAfterExpiry(stream string, chosen record.Record) {
 	if ended := chosen.GetLastConnection(); ended.Boot != 0 {
-		s.sendInquiry(stream, ended, maxInquiryCount, func(corrected record.Connection) {
+		s.sendEndReasonQuery(stream, ended, maxEndReasonQueryCount, func(corrected record.Connection) {
 			s.correctSealedRecord(stream, chosen, func(next *record.Record) { next.CorrectConnection(corrected) })
 		})
 	}
 }
 
-func (s *Service) sendInquiry(stream string, ended record.Connection, remainingCount int, onCorrection func(record.Connection)) {
-	env.Call(s.env.Router, ended.Node, &endRequest{stream, ended.Epoch}, inquiryTimeout, func(from env.Sender, reply *endReply, err error) {
+func (s *Service) sendEndReasonQuery(stream string, ended record.Connection, remainingCount int, onCorrection func(record.Connection)) {
+	env.Call(s.env.Router, ended.Node, &endRequest{stream, ended.Epoch}, endReasonQueryTimeout, func(from env.Sender, reply *endReply, err error) {
 		corrected := ended
 		switch status := s.peers.GetStatus(ended.Node); {
 		case err != nil && (status.IsReachable && status.Boot == ended.Boot || s.peers.WasRecentlyPaused()):
 			if remainingCount > 1 {
-				s.sendInquiry(stream, ended, remainingCount-1, onCorrection)
+				s.sendEndReasonQuery(stream, ended, remainingCount-1, onCorrection)
 			}
 		case err != nil || from.Boot != ended.Boot:
 			corrected.EndReason = s.explainSilence(ended.Node)

@@ -9,22 +9,22 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
-// A node places segments only on its partners: a small set that load does not change, so that batches
+// A node places segments only on its replica candidates: a small set that load does not change, so that batches
 // are large, TCP windows stay open and a node's work does not grow with the cluster.
 const (
-	// partnerRegionCount is the node's own region, two for the other copies, and a spare.
-	partnerRegionCount = 4
-	// partnersPerRegion exceeds partnersPerSite, so a cluster of one region still gets three sites.
-	// One node of the own site is a partner besides.
-	partnersPerRegion = 3
-	partnersPerSite   = 2
+	// replicaCandidateRegionCount is the node's own region, two for the other copies, and a spare.
+	replicaCandidateRegionCount = 4
+	// replicaCandidatesPerRegion exceeds replicaCandidatesPerSite, so a cluster of one region still gets three sites.
+	// One node of the own site is a replica candidate besides.
+	replicaCandidatesPerRegion = 3
+	replicaCandidatesPerSite   = 2
 	// roundTripTolerance is the difference below which two round trips count as equal.
-	roundTripTolerance     = 8 * time.Millisecond
-	partnerRefreshInterval = time.Second
+	roundTripTolerance              = 8 * time.Millisecond
+	replicaCandidateRefreshInterval = time.Second
 )
 
 // placementRank orders equally healthy nodes. The distances count along rings of the regions and of each
-// region's nodes, from this node's own index. Every node is thus the partner of equally many others.
+// region's nodes, from this node's own index. Every node is thus the replica candidate of equally many others.
 type placementRank struct {
 	siteRoundTrip time.Duration
 	// siteClass ranks siteRoundTrip, and regionClass the lowest of the region.
@@ -60,43 +60,43 @@ func getRingDistance(from, to, size int) int { return (to + size - from%size) % 
 // getStrideDistance ranks first the nodes about a third of the ring apart, and then their successors. The
 // strides are unequal, so that a node shares its senders with many others, which then divide its load if it fails.
 func getStrideDistance(from, to, size int) int {
-	distance := size * partnersPerRegion
-	for index := range partnersPerRegion {
-		distance = min(distance, getRingDistance(from+index*size/partnersPerRegion+index/2, to, size)*partnersPerRegion+index)
+	distance := size * replicaCandidatesPerRegion
+	for index := range replicaCandidatesPerRegion {
+		distance = min(distance, getRingDistance(from+index*size/replicaCandidatesPerRegion+index/2, to, size)*replicaCandidatesPerRegion+index)
 	}
 	return distance
 }
 
-func (m *Monitor) invalidatePartners() { m.partnersExpireAt = 0 }
+func (m *Monitor) invalidateReplicaCandidates() { m.replicaCandidatesExpireAt = 0 }
 
-// refreshPartners selects the first few usable nodes of each of the nearest regions.
-func (m *Monitor) refreshPartners() {
-	if m.env.Now() < m.partnersExpireAt {
+// refreshReplicaCandidates selects the first few usable nodes of each of the nearest regions.
+func (m *Monitor) refreshReplicaCandidates() {
+	if m.env.Now() < m.replicaCandidatesExpireAt {
 		return
 	}
-	m.partnersExpireAt = m.env.Now() + partnerRefreshInterval
-	m.partners = m.partners[:0]
+	m.replicaCandidatesExpireAt = m.env.Now() + replicaCandidateRefreshInterval
+	m.replicaCandidates = m.replicaCandidates[:0]
 	regionCounts, siteCounts := map[string]int{m.self.Region: 0}, map[string]int{}
-	siteLimit := partnersPerSite
+	siteLimit := replicaCandidatesPerSite
 	if m.getHealth(m.self) != healthy {
-		siteLimit = 1 // The partners alone must span three sites.
+		siteLimit = 1 // The replica candidates alone must span three sites.
 	}
 	for _, candidate := range m.rankCandidates() {
 		regionCount, isRegionSelected := regionCounts[candidate.Region]
 		switch {
 		case candidate.Site == m.self.Site && siteCounts[candidate.Site] == 0:
-		case candidate.Site == m.self.Site, regionCount == partnersPerRegion, siteCounts[candidate.Site] == siteLimit,
-			!isRegionSelected && len(regionCounts) == partnerRegionCount:
+		case candidate.Site == m.self.Site, regionCount == replicaCandidatesPerRegion, siteCounts[candidate.Site] == siteLimit,
+			!isRegionSelected && len(regionCounts) == replicaCandidateRegionCount:
 			continue
 		default:
 			regionCounts[candidate.Region]++
 		}
 		siteCounts[candidate.Site]++
-		m.partners = append(m.partners, candidate)
+		m.replicaCandidates = append(m.replicaCandidates, candidate)
 	}
 	m.needsOwnRegion = len(regionCounts) < record.ReplicaCount
 	for _, known := range m.peers {
-		m.setPartner(known, slices.Contains(m.partners, known))
+		m.setReplicaCandidate(known, slices.Contains(m.replicaCandidates, known))
 	}
 }
 
@@ -143,11 +143,11 @@ func assignRoundTripClasses(candidates []*peer) {
 	}
 }
 
-func (m *Monitor) setPartner(known *peer, isPartner bool) {
-	if isPartner && !known.isPartner {
+func (m *Monitor) setReplicaCandidate(known *peer, isReplicaCandidate bool) {
+	if isReplicaCandidate && !known.isReplicaCandidate {
 		now := m.env.Now()
-		known.nextPingAt, known.openLanesAt, known.warmAt = min(known.nextPingAt, now+partnerPingInterval), now+laneDialDelay, now+warmUpTime
+		known.nextPingAt, known.openLanesAt, known.warmAt = min(known.nextPingAt, now+replicaCandidatePingInterval), now+laneDialDelay, now+warmUpTime
 		m.addNeighbor(known)
 	}
-	known.isPartner = isPartner
+	known.isReplicaCandidate = isReplicaCandidate
 }
