@@ -10,6 +10,7 @@ linters:
     - gocritic
     - intrange
     - misspell
+    - noinlineerr
     - nolintlint
     - unconvert
     - usestdlibvars
@@ -45,6 +46,12 @@ linters:
           deny:
             - { pkg: github.com/covey-live/baton/internal/node, desc: node imports serverkit }
             - { pkg: github.com/covey-live/baton/internal/media, desc: media imports serverkit }
+    gocritic:
+      enabled-checks: [initClause, ruleguard]
+      settings:
+        ruleguard:
+          failOn: all
+          rules: ${base-path}/internal/lintrules/rules.go
     forbidigo:
       forbid:
         - { pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$', msg: use env.Scheduler }

@@ -77,7 +77,8 @@ func (a *attempt) handleConnectionFailure(c *attemptConnection, err error) {
 	if a.connections[c.Connection] == nil {
 		return
 	}
-	if reported := findNodeError(err); reported != nil && (c.isAccepted || reported.Code == protocol.CodeLeaseLost && a.isResumed && a.scheduler.IsSilent(a.getElapsed())) {
+	reported := findNodeError(err)
+	if reported != nil && (c.isAccepted || reported.Code == protocol.CodeLeaseLost && a.isResumed && a.scheduler.IsSilent(a.getElapsed())) {
 		a.fail(err)
 	}
 	a.scheduler.RemoveConnection(a.getElapsed(), c.Connection)

@@ -80,7 +80,8 @@ func (c *Conn) sendProbe() error {
 
 func (c *Conn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Stream.Read(buffer)
-	if closed, isClosed := errors.AsType[*quic.ApplicationError](err); isClosed && closed.Remote {
+	closed, isClosed := errors.AsType[*quic.ApplicationError](err)
+	if isClosed && closed.Remote {
 		err = errClosedByNode
 	}
 	return byteCount, c.socket.explainError(err)

@@ -290,7 +290,8 @@ func (s *Spool) seekRecord(fileStart, start Position) (err error) {
 
 // markDamage wraps ErrDamaged around the error of a medium that cannot be read.
 func markDamage(err error) error {
-	if failed, isFound := errors.AsType[*os.PathError](err); errors.Is(err, syscall.EIO) || isFound && failed.Op == "read" && !isFileLocked(err) {
+	failed, isFound := errors.AsType[*os.PathError](err)
+	if errors.Is(err, syscall.EIO) || isFound && failed.Op == "read" && !isFileLocked(err) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err

@@ -159,13 +159,14 @@ func (i *inspection) finish(err error) {
 	if err != nil {
 		i.env.Logger.Debug("inspection failed", "stream", i.stream, "error", err)
 	}
-	if errors.Is(err, errNeedsQuorum) {
+	switch {
+	case errors.Is(err, errNeedsQuorum):
 		i.scheduleInspection(task, 0)
-	} else if errors.Is(err, errNotMoved) {
+	case errors.Is(err, errNotMoved):
 		i.scheduleInspection(task, routineDelayFactor*i.options.AuditDelay)
-	} else if err != nil || i.needsRetry {
+	case err != nil || i.needsRetry:
 		i.scheduleRetry(task)
-	} else {
+	default:
 		task.retryCount = 0
 		if task.timer == nil && task.open == nil {
 			i.tasks.Delete(i.stream)

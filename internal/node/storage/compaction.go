@@ -50,14 +50,15 @@ func (r *reclaimer) reclaimFiles() error {
 		}
 		// A compaction that lacks space must not keep later files from being removed.
 		err = r.examineCandidate(file)
-		if errors.Is(err, env.ErrDiskFull) {
+		switch {
+		case errors.Is(err, env.ErrDiskFull):
 			r.hasDeferredWork.Store(true)
-		} else if errors.Is(err, errUnreadableFile) { // It can be neither compacted nor removed.
+		case errors.Is(err, errUnreadableFile): // It can be neither compacted nor removed.
 			err := r.index.removeFileKeys(file, candidatePrefix)
 			if err != nil {
 				return err
 			}
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		from = file + 1

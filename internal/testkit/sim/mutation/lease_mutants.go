@@ -44,8 +44,8 @@ var leaseMutants = []Mutant{
 	},
 	{
 		Name: "L2 an unreadable register is not empty", File: "core/lease/load.go", Test: "core/lease.TestTransientReadErrorOnlyDelaysAVote",
-		Original:    "delete(t.loads, load.key)\n\tif err == nil",
-		Replacement: "delete(t.loads, load.key)\n\tif true",
+		Original:    "delete(t.loads, load.key)\n\t\t\tif err == nil",
+		Replacement: "delete(t.loads, load.key)\n\t\t\tif true",
 	},
 	{
 		Name: "L2 a slow read replaces no later vote", File: "core/lease/load.go", Test: "core/lease.TestSlowReadDoesNotReplaceALaterWrite",
