@@ -9,7 +9,8 @@ import (
 // open descriptor until its exec, even if this process has closed it.
 func LockForks() (unlock func()) {
 	// The first lookup or start of a process tests pidfd support with a clone that ignores ForkLock.
-	if self, err := os.FindProcess(os.Getpid()); err == nil {
+	self, err := os.FindProcess(os.Getpid())
+	if err == nil {
 		_ = self.Release() // It only closes the pidfd.
 	}
 	syscall.ForkLock.RLock()
