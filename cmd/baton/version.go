@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -19,9 +21,9 @@ func newVersionCommand() *cobra.Command {
 	}
 }
 
-// describeVersion returns the module version, which the Go toolchain derives from the git tag or
-// commit, and the platform.
+// describeVersion returns the release, the platform, and the module version, which the Go toolchain
+// derives from the git tag or commit.
 func describeVersion() string {
 	build, _ := debug.ReadBuildInfo()
-	return fmt.Sprintf("%s %s %s/%s", build.Main.Version, build.GoVersion, runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("0.%d %s %s/%s build=%s", topology.CurrentRelease, build.GoVersion, runtime.GOOS, runtime.GOARCH, build.Main.Version)
 }
