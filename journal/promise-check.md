@@ -174,7 +174,7 @@ was chosen after the first run.
 | L4 refuse a stale attempt | Only `highest_attempt_wins` |
 | S2 W replicas | `stale_owner_acks_nothing`, and 12 or more others |
 | S4 end is the highest length | `chunk_never_changes`, and 8 or more others |
-| K2 end the session | Only `reset_stops_publisher` |
+| G2 end the session | Only `reset_stops_publisher` |
 | B3 only a confirmed event is delivered | `event_is_delivered`, `event_sequence_has_no_gap`, `events_arrive_in_order` |
 
 ### Results

@@ -44,7 +44,7 @@ func TestMutantsViolatePromises(t *testing.T) {
 		"L4 refuse a stale attempt":              "highest_attempt_wins",
 		"S2 W replicas":                          "stale_owner_acks_nothing",
 		"S4 end is the highest length":           "chunk_never_changes",
-		"K2 fence the publisher":                 "reset_stops_publisher",
+		"G2 fence the publisher":                 "reset_stops_publisher",
 		"B3 only a confirmed event is delivered": "event_sequence_has_no_gap",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -6,7 +6,7 @@
 
 **Tried.** Starting at the minimum epoch was undone: two nodes with different minimums revoked each other's first key.
 
-**Fix (K5).** A new generation is at least the time in Unix milliseconds. The register keeps a stored generation that reaches the caller's minimum, so concurrent issuers and
+**Fix (G5).** A new generation is at least the time in Unix milliseconds. The register keeps a stored generation that reaches the caller's minimum, so concurrent issuers and
 repeated resets agree. The caller reads the clock, not the register's update: a deletion stores the same generation in the record and the register. Otherwise the
 record would not refuse a delayed reset of the deleted key, which would end a later publisher (`TestDelayedKeyResetSparesAPublisherThatFollowsADeletion`).
 

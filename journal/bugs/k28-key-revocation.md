@@ -14,7 +14,7 @@ for a repetition. A reset always took an epoch, and a `Hello` fenced before its 
 | Delete, then raise, then end the sessions in between | A camera reconnects within that window, and the stream exists again after the 204. |
 | Revoke in the deletion's record, and then raise the register | Chosen. One Paxos decision refuses or applies both. An old node that drops the field finds the register raised. |
 
-**Fix.** Rules K1 to K4. The same field lets acceptors refuse an old key, and a repeated reset, without a promise. A fenced owner checks
+**Fix.** Rules G1 to G4. The same field lets acceptors refuse an old key, and a repeated reset, without a promise. A fenced owner checks
 the key before it closes its encoder.
 
 **Tests.** `stream_key_test.go` in `internal/testkit/sim`. **Cost.** A publisher with a key learns of a lost lease one read later, at most 0.3 s.

@@ -13,7 +13,7 @@
 `TestRulesHaveNoUndocumentedException` alters a correct history for each removed exception. The checker also accepts `incomplete` where
 http-api.md does, and expects an end to stop an empty session, whose epoch is above that of the request.
 
-**Mutants.** "K2 end the session" survived, because the record now refuses a revoked key without that clause. "K2 fence the
+**Mutants.** "G2 end the session" survived, because the record now refuses a revoked key without that clause. "G2 fence the
 publisher" replaces it. A seed does not fix the timing, so each mutant gets up to four; in four runs of all six, at load averages
 up to 120, the first always sufficed. CI runs them, which costs 4 to 9 minutes.
 

@@ -87,7 +87,7 @@ func (c Claim) MissesFirstByte(stored record.Record, end protocol.Offset) bool {
 // IsRefusedBy reports whether stored makes the claim obsolete (L4).
 func (c Claim) IsRefusedBy(stored record.Record) bool {
 	switch {
-	case c.HasRevokedKey(stored): // K4: refuse a revoked key
+	case c.HasRevokedKey(stored): // G4: refuse a revoked key
 		return true
 	case c.StreamEpoch != 0:
 		return stored.Live.StreamEpoch > c.StreamEpoch // V1: refuse an earlier epoch of the stream
