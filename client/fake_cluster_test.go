@@ -67,8 +67,6 @@ type fakeNode struct {
 	dialCount, helloCount int
 	conns                 []net.Conn
 	sockets               []*fakeSocket
-	earlyHellos           []protocol.Hello
-	paddingCount          int
 	// attempt is the latest one that this node has resumed.
 	attempt *fakeAttempt
 }

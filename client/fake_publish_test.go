@@ -140,12 +140,6 @@ func (n *fakeNode) applyFrame(socket *fakeSocket, frame protocol.Frame) (replies
 		return n.applyHello(socket, frame)
 	case *protocol.Join:
 		return n.applyJoin(socket, frame)
-	case *protocol.Watch:
-		if frame.Hello != nil {
-			n.earlyHellos = append(n.earlyHellos, *frame.Hello)
-		} else if frame.Padding != "" {
-			n.paddingCount++
-		}
 	}
 	if n.refusal != nil || c.isEnded {
 		return nil

@@ -1,5 +1,8 @@
 # An early Hello instead of a successor segment
 
+**Removed before any release:** [on 30 servers](#on-30-servers) it gained 100 ms at p50 and lost 90 at p99. See "Let a standby start a takeover at an early Hello, behind early_takeover"
+and "Remove the early takeover". The padding went with it, since only an early `Hello` preceded the move by enough time for it.
+
 ## Problem
 
 In the load model's reference storm the standby lost the owner about 220 ms after the outage, and the `Hello` arrived at 350. The `Prepare` and the
@@ -14,7 +17,7 @@ Delays are in ms, and are percentiles of the moved streams' worst ack delay. The
 |---|---|---|---|---|
 | None | 727 | 931 | 1,014 | |
 | Upper bound of a successor segment | 675 | 836 | 1,014 | Not built |
-| **Early `Hello`** | 633 | 826 | **1,210** | **Kept** |
+| **Early `Hello`** | 633 | 826 | **1,210** | Built, and later removed |
 | Both | 584 | 734 | 2,413 | |
 
 The worst seed of the last two rows is one standby whose uplink stays full for seconds after the handoff. That seed was also worse with the early `Hello` in two
@@ -44,7 +47,7 @@ at random nodes, whatever the state of the owner.
 | It sends only the `Prepare` and the fence, and waits for the `Hello` | The same gain in the model (one seed: 770 and 1,010 to 681 and 908). It needed a further state in `takeover`, and could not write a tail early. |
 | The early `Hello` after 140 ms | 65 more at the median. **Removed.** A standby that is cut off also delays the owner's commits, so the client then hears only heartbeats, up to 200 ms apart. The single-fault runs moved clients of healthy owners to an isolated standby. See "Send an early Hello after 140 ms, and use none while silences are common" and "Send an early Hello only after a silence that exceeds the gap between heartbeats". |
 | A standby that misses three heartbeats instead of four | One seed: 712 and 974, against 770 and 1,010 |
-| Padding on the standby connections at the early `Hello` | **Kept**; see below |
+| Padding on the standby connections at the early `Hello` | Built; see below |
 
 ## On packets
 
@@ -69,7 +72,7 @@ With 40 moved streams the four cores were saturated, and two runs without paddin
 
 In three alternating pairs of the [reference storm](../docs/benchmarks.md#regional-storm-on-separate-machines), the median fell from 783, 775 and 799 to 684, 656 and 705. The p99 rose from
 1,149, 1,231 and 1,172 to 1,252, 1,354 and 1,210. That misses the 50 ms that a default needs. Probably the earlier takeovers and the padding meet the rolls of the new owners' other streams on
-the same full uplink; that was not traced. The switch stays, off, since a user with spare bandwidth would choose the median.
+the same full uplink; that was not traced. A switch that is off would have kept a safety rule (L8), three protocol fields and about 1,200 lines for a gain at the median alone.
 
 ## Cost
 
@@ -98,4 +101,3 @@ One slow host would disable the feature on all its partners under the fifth row.
 - The slowest streams have a keyframe that needs two windows to the standby, and then a link to the replicas that may be cold or full. Only resending the chunks themselves at the early `Hello`
   would save another round trip. That needs two attempts at once in the client.
 - A tail is still written before the proposal. In the model that is most of what the successor's bound gains at p99.
-- The TypeScript publisher sends no early `Hello`.

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"sync"
 
 	"github.com/covey-live/baton/promisecheck/cluster"
@@ -31,11 +30,7 @@ func recordRun(o options, directory string) (*history.History, error) {
 		clients.AgentExecutables = append(clients.AgentExecutables, o.oldExecutable)
 	}
 	defer clients.StartWebhook()()
-	settings := load.WebhookSettings
-	if o.oldExecutable == "" { // Release 3 refuses this key.
-		settings += fmt.Sprintf("\nearly_takeover: %t", o.seed%2 == 1)
-	}
-	err = nodes.Start(settings)
+	err = nodes.Start(load.WebhookSettings)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ func TestMain(m *testing.M) {
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	testenv.RequireNetworkNamespaces(t)
-	for name, seed := range map[string]uint64{"without early takeovers": 0, "with early takeovers": 1} {
+	for name, seed := range map[string]uint64{"five regions": 0, "three sites": 1} {
 		t.Run(name, func(t *testing.T) {
 			_, err := runAndCheck(options{executable: testenv.BuildBaton(t), seed: seed, duration: 25 * time.Second, streamCount: 8, injectsFaults: true})
 			require.NoError(t, err)

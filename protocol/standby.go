@@ -53,11 +53,6 @@ type Watch struct {
 	// Node is the owner, as Advice names it.
 	Node     string `json:"node"`
 	Sequence uint32 `json:"sequence,omitempty"`
-	// Hello is an early Hello: the encoder has lost the owner, and would move at an OwnerSilent. It has a resume token and
-	// an attempt number of its own, and gets no reply. It needs Notice.AcceptsHello.
-	Hello *Hello `json:"hello,omitempty"`
-	// Padding is ignored. It opens the congestion window of an idle connection.
-	Padding string `json:"padding,omitempty"`
 }
 
 // Notice is a standby's view of an owner.
@@ -65,9 +60,6 @@ type Notice struct {
 	Owner OwnerState `json:"owner"`
 	// Sequence is that of the latest Watch.
 	Sequence uint32 `json:"sequence,omitempty"`
-	// AcceptsHello invites a Watch.Hello. IsTakingOver says that one has started a takeover, so the encoder must move.
-	AcceptsHello bool `json:"accepts_hello,omitempty"`
-	IsTakingOver bool `json:"taking_over,omitempty"`
 	// MoveTo repeats Advice.MoveTo for a reader, whose own connection may deliver that late.
 	MoveTo string `json:"move_to,omitempty"`
 }

@@ -26,9 +26,6 @@ drain_timeout: 15s
 # The least time between two batches of media to a peer; the disk syncs at most twice as often.
 # A longer interval saves CPU, and adds up to twice its length to each ack.
 commit_interval: 10ms
-# As a standby, starts a takeover as soon as both this node and the publisher have lost the owner,
-# before the publisher has moved. It saves up to a round trip to the publisher.
-early_takeover: false
 
 storage:
   # An owner seals a segment before it reaches either limit. Only sealed segments are repaired,

@@ -50,7 +50,6 @@ type Node struct {
 	MaxConnections  int           `yaml:"max_connections"`
 	DrainTimeout    time.Duration `yaml:"drain_timeout"`
 	CommitInterval  time.Duration `yaml:"commit_interval"`
-	EarlyTakeover   bool          `yaml:"early_takeover"`
 	Storage         Storage       `yaml:"storage"`
 	Repair          Repair        `yaml:"repair"`
 	Retention       Retention     `yaml:"retention"`
@@ -110,7 +109,7 @@ type Debug struct {
 
 // DefaultNode returns the configuration of an empty file.
 func DefaultNode() Node {
-	ingestOptions := ingest.DefaultOptions()
+	segmentLimits := ingest.DefaultOptions()
 	return Node{
 		DataDirectory:   "data",
 		InitialMapFile:  InitialMapFileName,
@@ -120,8 +119,7 @@ func DefaultNode() Node {
 		MaxConnections:  connlimit.DefaultMaxConnections,
 		DrainTimeout:    15 * time.Second,
 		CommitInterval:  10 * time.Millisecond,
-		EarlyTakeover:   ingestOptions.AcceptsEarlyHellos,
-		Storage:         Storage{MaxSegmentSize: ByteSize(ingestOptions.MaxSegmentBytes), MaxSegmentAge: ingestOptions.MaxSegmentAge},
+		Storage:         Storage{MaxSegmentSize: ByteSize(segmentLimits.MaxSegmentBytes), MaxSegmentAge: segmentLimits.MaxSegmentAge},
 		Repair:          getDefaultRepair(),
 		Broadcasts:      getDefaultBroadcasts(),
 		Webhook:         Webhook{SecretsFile: WebhookSecretsFileName},

@@ -37,7 +37,7 @@ func (s *stream) checkDurability() {
 
 func (s *stream) checkIsolatedAttempt(a attempt, isolation history.Interval) {
 	commits := slices.ContainsFunc(a.Acks, func(ack history.Ack) bool {
-		return ack.At < isolation.End && (a.GetEffectiveTime() > isolation.Start || ack.Offset > a.session.getProducedOffset(isolation.Start))
+		return ack.At < isolation.End && (a.HelloAt > isolation.Start || ack.Offset > a.session.getProducedOffset(isolation.Start))
 	})
 	s.expect("isolated_site_commits_nothing", !commits, "%v, isolation=%v", a, isolation)
 }
@@ -53,10 +53,7 @@ func (s *stream) checkResumes() {
 		if a.UsedStandby {
 			s.report.Coverage["resume/standby"]++
 		}
-		if a.EarlyHelloAt != 0 {
-			s.report.Coverage["resume/early_hello"]++
-		}
-		knownOffset := s.committed.getOffset(a.GetEffectiveTime())
+		knownOffset := s.committed.getOffset(a.HelloAt)
 		s.expect("resume_covers_known_bytes", a.ResumeOffset >= knownOffset, "%v, known_offset=%d", a, knownOffset)
 		for _, ack := range a.Acks {
 			_, isChunkStart := a.session.findChunk(ack.Offset)
@@ -84,7 +81,7 @@ func (s *stream) checkEpochs() {
 			default:
 				s.expect("highest_attempt_wins", earlier.Number < later.Number, "%v after %v", later, earlier)
 			}
-			s.expect("epochs_increase", earlier.Epoch < later.Epoch && earlier.GetEffectiveTime() < later.ResumedAt, "%v and %v", earlier, later)
+			s.expect("epochs_increase", earlier.Epoch < later.Epoch && earlier.HelloAt < later.ResumedAt, "%v and %v", earlier, later)
 		}
 		if index > 0 && s.resumes[index-1].Epoch < later.Epoch {
 			earlier := s.resumes[index-1]

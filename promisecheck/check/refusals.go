@@ -94,7 +94,7 @@ func (s *stream) expectStopped(rule string, writer *session, at history.Time, ca
 	producedOffset := writer.getProducedOffset(at)
 	for _, recorded := range writer.Attempts {
 		a := attempt{recorded, writer}
-		resumesLater := a.GetEffectiveTime() > at && a.ResumedAt != 0 && writer.endSentAt > at
+		resumesLater := a.HelloAt > at && a.ResumedAt != 0 && writer.endSentAt > at
 		s.expect(rule, !resumesLater && a.getHighestAck() <= producedOffset, "%v acked %d after %+v, produced_offset=%d", a, a.getHighestAck(), cause, producedOffset)
 	}
 	if writer.liveEnd > 0 {

@@ -112,7 +112,7 @@ func (s *stream) checkLeaseLosses() {
 			continue
 		}
 		hasHello := slices.ContainsFunc(s.attempts, func(other attempt) bool {
-			isLaterAttempt := other.session == a.session && other.Number > a.Number && other.GetEffectiveTime() < a.RefusedAt
+			isLaterAttempt := other.session == a.session && other.Number > a.Number && other.HelloAt < a.RefusedAt
 			return isLaterAttempt || other != a && other.HelloAt < a.ResumedAt && other.HelloAt > recent.Start
 		})
 		hasRequest := slices.ContainsFunc(s.Requests, func(request *history.Request) bool {

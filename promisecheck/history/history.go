@@ -6,7 +6,6 @@
 package history
 
 import (
-	"cmp"
 	"sync"
 	"time"
 )
@@ -113,8 +112,6 @@ type Attempt struct {
 	UsedStandby bool
 	UsedQUIC    bool
 	JoinCount   int
-	// EarlyHelloAt is when the same connection carried an early Hello with the previous number, if the node reported a takeover.
-	EarlyHelloAt Time
 
 	HelloAt, ResumedAt, EndSentAt, EndedAt, RefusedAt, ClosedAt Time
 	Epoch, ResumeOffset, EndOffset                              int64
@@ -125,9 +122,6 @@ type Attempt struct {
 	CopyCount  int
 	Failure
 }
-
-// GetEffectiveTime returns the earliest time at which the Hello may have taken effect.
-func (a *Attempt) GetEffectiveTime() Time { return cmp.Or(a.EarlyHelloAt, a.HelloAt) }
 
 // LiveRange is an entry of a LiveStatus frame.
 type LiveRange struct {

@@ -42,8 +42,6 @@ type attempt struct {
 	// connections are that of the Hello and the accepted joins.
 	connections             []*wire.Connection
 	ackedOffset, sentOffset int64
-	// earlyHelloAt becomes record.EarlyHelloAt with a Notice of a takeover, which may cross the Hello.
-	earlyHelloAt history.Time
 	// live is nil unless Resume has granted live_first.
 	live *liveSender
 
@@ -52,30 +50,13 @@ type attempt struct {
 	lastArrivalAt atomic.Int64
 	advice        atomic.Pointer[wire.Arrival]
 	shouldMove    atomic.Bool
-	isResumed     atomic.Bool
 }
 
 func (s *session) prepareHello() *hello {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.helloCount++
-	s.latestAttempt = s.helloCount
+	s.latestAttempt++
 	return &hello{s.resumeToken, s.latestAttempt, s.ackedOffset, s.hasResumed && s.drawChance(2)}
-}
-
-// prepareEarlyHello leaves the latest attempt in effect.
-func (s *session) prepareEarlyHello() *hello {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.helloCount++
-	return &hello{resumeToken: s.resumeToken, number: s.helloCount, ackedOffset: s.ackedOffset}
-}
-
-func (a *actor) encodeHello(h *hello) wire.Fields {
-	return wire.Fields{
-		"resume_token": h.resumeToken, "attempt": h.number, "acked_offset": h.ackedOffset, "clock_ms": convertToClock(a.History.Now()),
-		"live_first": a.isLiveFirst,
-	}
 }
 
 // startAttempt sends h to the standby, or else to a random node. It returns nil if the dial fails.
@@ -97,12 +78,6 @@ func (s *session) startAttempt(ctx context.Context, h *hello) *attempt {
 	a.record = history.Attempt{
 		Number: h.number, Node: target.node.Name, Subprotocol: target.connection.Subprotocol,
 		UsedStandby: target.nextWatchAt != 0, UsedQUIC: target.connection.IsQUIC(), HelloAt: s.History.Now(),
-	}
-	if target.earlyNumber+1 == h.number {
-		a.earlyHelloAt = target.earlyHelloAt
-	}
-	if target.moveAt != 0 {
-		a.record.EarlyHelloAt = a.earlyHelloAt
 	}
 	a.lastArrivalAt.Store(int64(a.record.HelloAt))
 	ctx, a.stop = context.WithCancel(ctx)
@@ -136,7 +111,10 @@ func (a *attempt) forwardArrivals(ctx context.Context, connection *wire.Connecti
 }
 
 func (a *attempt) exchangeFrames(ctx context.Context) {
-	a.connections[0].Send(wire.EncodeJSON(wire.Hello, a.encodeHello(a.hello)))
+	a.connections[0].Send(wire.EncodeJSON(wire.Hello, wire.Fields{
+		"resume_token": a.hello.resumeToken, "attempt": a.hello.number, "acked_offset": a.hello.ackedOffset, "clock_ms": convertToClock(a.History.Now()),
+		"live_first": a.isLiveFirst,
+	}))
 	if a.record.Subprotocol == wire.Version2 {
 		for index := range a.random.IntN(4) {
 			a.session.attempts.Go(func() { a.joinAttempt(ctx, 1+index) })
@@ -192,7 +170,6 @@ func (a *attempt) handleInput(received input) (isOver bool) {
 	case wire.Resume:
 		a.record.ResumedAt, a.record.Epoch, a.record.ResumeOffset = received.At, received.Epoch, received.CommittedOffset
 		a.recordAck(received.At, received.CommittedOffset)
-		a.isResumed.Store(true)
 		if received.LiveFirst {
 			a.live = &liveSender{}
 		}
@@ -218,10 +195,6 @@ func (a *attempt) handleInput(received input) (isOver bool) {
 	case wire.Advice:
 		a.advice.Store(&received.Arrival)
 		a.shouldMove.CompareAndSwap(false, received.Stalled)
-	case wire.Notice:
-		if received.TakingOver {
-			a.record.EarlyHelloAt = a.earlyHelloAt
-		}
 	case wire.Drain:
 		a.shouldMove.Store(a.drawChance(2))
 	}

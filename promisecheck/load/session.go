@@ -19,10 +19,6 @@ const (
 	chunksPerKeyframe = 20
 	dialTimeout       = 1500 * time.Millisecond
 	silenceTimeout    = 1500 * time.Millisecond
-
-	earlyHelloSilence, earlyHelloInterval = 140 * time.Millisecond, 500 * time.Millisecond
-	// maxEarlyMoveDelay exceeds the 1 s for which an early takeover waits for the next Hello.
-	maxEarlyMoveDelay = 1200 * time.Millisecond
 )
 
 // session is an encoder. Unlike a real one, it moves without cause, keeps sending on superseded
@@ -46,8 +42,6 @@ type session struct {
 	ackedOffset, endOffset int64
 	// latestAttempt is the only one that may change resumeToken and ackedOffset.
 	latestAttempt uint32
-	// helloCount includes early Hellos.
-	helloCount uint32
 }
 
 func (a *actor) publishOneSession(ctx context.Context) {
@@ -219,8 +213,7 @@ func (s *session) superviseAttempt(current *attempt) (isDone bool) {
 		}
 		isOwnerSilent := s.pollStandby(current.advice.Load())
 		silence := s.History.Now() - history.Time(current.lastArrivalAt.Load())
-		shouldMove := s.pollEarlyTakeover(current, silence)
-		if shouldMove || current.shouldMove.Load() || silence > silenceTimeout || isOwnerSilent && silence > 220*time.Millisecond && s.standby.moveAt == 0 {
+		if current.shouldMove.Load() || silence > silenceTimeout || isOwnerSilent && silence > 220*time.Millisecond {
 			return false
 		}
 		if s.History.Now() > moveAt {
@@ -238,25 +231,6 @@ type standby struct {
 	connection    *wire.Connection
 	nextWatchAt   history.Time
 	isOwnerSilent bool
-	acceptsHello  bool
-	// earlyNumber and earlyHelloAt describe the latest early Hello. moveAt is set once the node is taking over.
-	earlyNumber          uint32
-	earlyHelloAt, moveAt history.Time
-}
-
-// pollEarlyTakeover sends an early Hello if either this session or its standby has lost the owner, and
-// reports whether to move to the takeover that one has started.
-func (s *session) pollEarlyTakeover(current *attempt, silence time.Duration) (shouldMove bool) {
-	target, advice, now := s.standby, current.advice.Load(), s.History.Now()
-	if target == nil || advice == nil || !target.acceptsHello || !current.isResumed.Load() {
-		return false
-	}
-	if target.moveAt == 0 && (target.isOwnerSilent || silence > earlyHelloSilence) && now > target.earlyHelloAt+earlyHelloInterval {
-		early := s.prepareEarlyHello()
-		target.earlyNumber, target.earlyHelloAt = early.number, now
-		target.connection.Send(wire.EncodeJSON(wire.Watch, wire.Fields{"node": advice.Node, "sequence": 1, "hello": s.encodeHello(early)}))
-	}
-	return target.moveAt != 0 && now >= target.moveAt
 }
 
 // pollStandby keeps a connection to the standby of advice, and returns its view of the owner.
@@ -286,10 +260,7 @@ func (s *session) pollStandby(advice *wire.Arrival) (isOwnerSilent bool) {
 			return false
 		}
 		if arrival.Type == wire.Notice {
-			s.standby.isOwnerSilent, s.standby.acceptsHello = arrival.Owner == "silent", arrival.AcceptsHello
-		}
-		if arrival.TakingOver && s.standby.moveAt == 0 {
-			s.standby.moveAt = arrival.At + s.drawDuration(maxEarlyMoveDelay)
+			s.standby.isOwnerSilent = arrival.Owner == "silent"
 		}
 	default:
 	}

@@ -74,8 +74,6 @@ type Frame struct {
 	Standby         string              `json:"standby"`
 	Stalled         bool                `json:"stalled"`
 	Owner           string              `json:"owner"`
-	AcceptsHello    bool                `json:"accepts_hello"`
-	TakingOver      bool                `json:"taking_over"`
 	LiveFirst       bool                `json:"live_first"`
 	Ranges          []history.LiveRange `json:"ranges"`
 }

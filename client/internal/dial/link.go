@@ -34,8 +34,6 @@ type Link struct {
 	Token         string
 	RoundTripTime time.Duration
 	ConnectedAt   time.Time
-	// PaddedAt is when an initial congestion window of padding was last sent, or zero.
-	PaddedAt time.Time
 	// PathIndex is the index of the network interface, or 0 for the system's route.
 	PathIndex int
 	transport *monitoredConn

@@ -26,14 +26,6 @@ func adviseStall(c *testClient) {
 
 func setRejoin(rejoin Rejoin) func(*testClient) { return func(c *testClient) { c.SetRejoin(rejoin) } }
 
-func acceptHellos(c *testClient) {
-	c.HandleNotice(c.now, protocol.Notice{Owner: protocol.OwnerAlive, AcceptsHello: true})
-}
-
-func startTakeover(c *testClient) {
-	c.HandleNotice(c.now, protocol.Notice{Owner: protocol.OwnerSilent, AcceptsHello: true, IsTakingOver: true})
-}
-
 func setSlowness(c *testClient) { c.SetSlowness(time.Second) }
 
 func sendNotice(owner protocol.OwnerState, sequence uint32) func(*testClient) {
@@ -70,12 +62,9 @@ func TestDetectorActions(t *testing.T) {
 		"sparse heartbeats": {events{
 			50: func(c *testClient) { c.HandleAdvice(protocol.Advice{Standby: "b", IsSparse: true}) }, 100: sendNotice(protocol.OwnerSilent, 0),
 		}, 5000, actions{420: MoveToStandby}},
-		"one early Hello per silence":            {events{10: acceptHellos, 250: receiveOwnerFrame}, 500, actions{220: SendEarlyHello, 470: SendEarlyHello}},
-		"gaps between heartbeats":                {events{10: acceptHellos, 200: receiveOwnerFrame, 400: receiveOwnerFrame, 600: receiveOwnerFrame}, 800, actions{}},
-		"owner returns during an early takeover": {events{10: acceptHellos, 250: receiveOwnerFrame, 280: startTakeover}, 5000, actions{220: SendEarlyHello, 280: MoveToStandby}},
-		"slow owner":                             {events{50: setSlowness}, 3000, actions{1300: Probe, 2000: StartDialing}},
-		"slow owner that has failed":             {events{50: setSlowness, 250: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{250: MoveToStandby}},
-		"owner cannot commit":                    {events{100: adviseStall}, 5000, actions{100: MoveToStandby}},
+		"slow owner":                 {events{50: setSlowness}, 3000, actions{1300: Probe, 2000: StartDialing}},
+		"slow owner that has failed": {events{50: setSlowness, 250: sendNotice(protocol.OwnerSilent, 0)}, 5000, actions{250: MoveToStandby}},
+		"owner cannot commit":        {events{100: adviseStall}, 5000, actions{100: MoveToStandby}},
 		"standby cannot commit either": {
 			events{50: sendNotice(protocol.OwnerUnknown, 0), 100: adviseStall, 300: sendNotice(protocol.OwnerAlive, 0)}, 5000, actions{300: MoveToStandby},
 		},

@@ -54,9 +54,6 @@ type unreleasedChunk struct {
 func (s *Service) ConnectLiveFirst(hello Hello, encoder LiveEncoder) *LiveSession {
 	session := &LiveSession{liveEncoder: encoder}
 	session.backlog.session, session.live.session = session, session
-	if hello.Early != nil { // Its Owner may resume within Connect.
-		session.Owner = hello.Early.owner
-	}
 	session.Owner = s.Connect(hello, (*streamEncoder)(session))
 	return session
 }

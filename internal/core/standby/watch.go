@@ -1,15 +1,10 @@
 package standby
 
 import (
-	"time"
-
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/protocol"
 )
-
-// erraticDuration is how long a false alarm, or one that nearly was, counts.
-const erraticDuration = 10 * time.Second
 
 // heartbeat goes from an owner to a standby that it has sent nothing else in a tick. Key 1 is retired.
 type heartbeat struct{}
@@ -22,9 +17,7 @@ type watchedOwner struct {
 	silentTicks   int
 	state         protocol.OwnerState
 	deliveryCount uint64
-	// erraticUntil follows a silence that has ended although it was nearly, or already, reported.
-	erraticUntil time.Duration
-	watches      env.OrderedMap[*Watch, struct{}]
+	watches       env.OrderedMap[*Watch, struct{}]
 }
 
 // Watch is one client's subscription to the state of its owner.
@@ -55,18 +48,6 @@ func (w *Watch) GetState() protocol.OwnerState {
 	return w.owner.state
 }
 
-// IsSilenceUnusual is false if the owner, or several others, have recently returned from a silence. The owner may then
-// well have reached its client again before this node hears it.
-func (w *Watch) IsSilenceUnusual() bool {
-	now, erraticCount := w.service.env.Now(), 0
-	for _, owner := range w.service.owners.All() {
-		if now < owner.erraticUntil {
-			erraticCount++
-		}
-	}
-	return now >= w.owner.erraticUntil && erraticCount <= 1
-}
-
 // Close ends the subscription.
 func (w *Watch) Close() { w.owner.watches.Delete(w) }
 
@@ -84,9 +65,6 @@ func (s *Service) getOwner(node topology.NodeID) *watchedOwner {
 func (s *Service) checkOwners() {
 	for node, owner := range s.owners.All() {
 		if count := s.env.Router.CountDeliveries(node); count != owner.deliveryCount {
-			if owner.silentTicks >= silenceTicks-1 {
-				owner.erraticUntil = s.env.Now() + erraticDuration
-			}
 			owner.deliveryCount, owner.silentTicks = count, 0
 		}
 		if !s.Peers.IsShortageGeneral() {

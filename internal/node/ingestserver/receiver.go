@@ -210,7 +210,7 @@ func (r *frameReceiver) handleHello(ctx context.Context, hello *protocol.Hello) 
 }
 
 func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) error {
-	r.describeEncoder(hello)
+	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, r.socket.getProtocol(), r.address.AsSlice()
 	if hello.State.Session == 0 {
 		return r.createSession(ctx, *hello)
 	}
@@ -222,11 +222,6 @@ func (r *frameReceiver) applyHello(ctx context.Context, hello *ingest.Hello) err
 		return r.startAttempt(hello)
 	}
 	return r.connection.Start(*hello)
-}
-
-// describeEncoder adds what the connection shows to hello.
-func (r *frameReceiver) describeEncoder(hello *ingest.Hello) {
-	hello.Attributes.KeyGeneration, hello.Protocol, hello.Address = r.keyGeneration, r.socket.getProtocol(), r.address.AsSlice()
 }
 
 // createSession redirects at most once per connection.

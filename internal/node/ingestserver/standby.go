@@ -15,16 +15,5 @@ func (r *frameReceiver) handleWatch(watch *protocol.Watch) error {
 		return err
 	}
 	r.helloTimer.Reset(helloTimeout)
-	if watch.Hello == nil {
-		return r.connection.Watch(*watch, nil)
-	}
-	if watch.Hello.ResumeToken == "" || watch.Node == "" {
-		return protocol.Errorf(protocol.CodeBadRequest, "a Watch with a hello needs node and resume_token")
-	}
-	hello, err := r.server.checkHello(r.tokenContext, r.stream, watch.Hello)
-	if err != nil {
-		return err
-	}
-	r.describeEncoder(hello)
-	return r.connection.Watch(*watch, hello)
+	return r.connection.Watch(*watch)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/standby"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
@@ -15,14 +14,13 @@ type standbyState struct {
 	// watch is set while this node is the encoder's standby, and session while it is its owner.
 	watch   *standby.Watch
 	session *standby.Session
-	// watchedOwner and early outlive watch.
+	// watchedOwner outlives watch.
 	watchedOwner topology.NodeID
-	early        *ingest.EarlyTakeover
 }
 
 // Watch makes the connection idle: it gets no heartbeats, and Status.Notice follows the owner that
-// request names, if any. earlyHello is the checked request.Hello, or nil.
-func (c *Connection) Watch(request protocol.Watch, earlyHello *ingest.Hello) (err error) {
+// request names, if any.
+func (c *Connection) Watch(request protocol.Watch) (err error) {
 	s := c.service
 	s.mutex.Lock()
 	c.isIdle = true
@@ -38,26 +36,13 @@ func (c *Connection) Watch(request protocol.Watch, earlyHello *ingest.Hello) (er
 		if owner := topology.NodeID(request.Node); owner != c.standby.watchedOwner && c.ctx.Err() == nil {
 			c.standby.close()
 			c.standby.watchedOwner = owner
-			if c.standby.early == nil { // A connection starts one early takeover at most.
-				c.standby.early = s.engine.Ingest.NewEarlyTakeover()
-			}
 			c.standby.watch, err = s.engine.Standby.WatchOwner(owner, func(state protocol.OwnerState) {
-				notice := c.standby.early.HandleOwnerState(state, c.standby.watch.IsSilenceUnusual())
-				c.updateStatus(func(status *Status) {
-					notice.Sequence = status.Notice.Sequence
-					status.Notice = notice
-				})
+				c.updateStatus(func(status *Status) { status.Notice.Owner = state })
 			})
 		}
 		if watch := c.standby.watch; watch != nil {
-			if earlyHello != nil {
-				earlyHello.WatchedOwner = c.standby.watchedOwner
-				c.standby.early.SetHello(*earlyHello)
-			}
-			notice := c.standby.early.HandleOwnerState(watch.GetState(), watch.IsSilenceUnusual())
-			notice.Sequence = request.Sequence
 			c.updateStatus(func(status *Status) {
-				status.Notice = notice
+				status.Notice = protocol.Notice{Owner: watch.GetState(), Sequence: request.Sequence}
 				status.WatchCount++
 			})
 		}

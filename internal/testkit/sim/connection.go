@@ -23,8 +23,6 @@ type connectionOptions struct {
 	onHello func(*connection)
 	// editHello may be nil.
 	editHello func(*ingest.Hello)
-	// standby, if not nil, is the connection that carries the Hello.
-	standby *idleConnection
 	// watchedOwner is as in ingest.Hello.
 	watchedOwner topology.NodeID
 }
@@ -79,9 +77,6 @@ func (c *connection) sendHello() {
 	}
 	if c.editHello != nil {
 		c.editHello(&hello)
-	}
-	if c.standby != nil && c.standby.isOpen() {
-		hello.Early = c.standby.early
 	}
 	c.sendFrame(func() { c.server.handleHello(hello) })
 	c.sent, c.maySend = e.acked, c.sendsEarlyData && e.hasResumed
@@ -240,9 +235,6 @@ func (s *serverSide) handleTokenRequest() {
 func (s *serverSide) handleHello(hello ingest.Hello) {
 	s.traceFrame("Hello", hello.AckedOffset)
 	s.hello, s.acked = s.connection.encoder.stream.ObserveHello(s.claim), hello.AckedOffset
-	if standby := s.connection.standby; standby != nil && standby.mayAttach(s.claim) {
-		s.hello = standby.nextHello
-	}
 	if hello.Attributes.ReconnectWindow > 0 {
 		s.connection.engine.Ingest.DirectInputs.AddSession(s.claim.Session, s.connection.encoder.answerInputProbe)
 	}

@@ -63,7 +63,6 @@ func (p *publisher) handleTick() {
 	default:
 		p.connection.flush()
 	}
-	p.drawEarlyHello()
 	s.AfterFunc(s.DrawDuration(2*s.scenario.chunkInterval), p.handleTick)
 }
 

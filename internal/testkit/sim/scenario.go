@@ -135,7 +135,6 @@ func (s scenario) buildClusterConfig(seed uint64, random *rand.Rand) ClusterConf
 		options.Ingest.MaxSegmentBytes = int64(s.segmentChunkCount * s.maxChunkBytes / 2)
 	}
 	options.Ingest.MaxSegmentAge = s.maxSegmentAge
-	options.Ingest.AcceptsEarlyHellos = true
 	options.Repair = s.repair
 	if s.hasArchive && s.repair.ArchiveSurvivesSiteLoss && seed%2 == 0 {
 		options.Ingest.OmitsThirdCopy, options.Repair.OmitsThirdCopy = true, true

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/testkit/sim/oracle"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -38,8 +37,6 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"end":        (*scriptStep).requestEnd,
 	"delete":     (*scriptStep).requestDelete,
 	"trim":       (*scriptStep).requestTrim,
-
-	"early-hello": withoutResult((*scriptStep).sendEarlyHello),
 
 	"issue-key": (*scriptStep).requestKey,
 	"reset-key": (*scriptStep).requestKeyReset,
@@ -72,13 +69,10 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"advise-move":  withoutResult((*scriptStep).adviseMove),
 	"append-timed": (*scriptStep).appendTimedChunk,
 
-	"crash":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Crash() }),
-	"restart": forEachNode(func(_ *scriptStep, node *world.Node) { node.Restart() }),
-	"pause":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Pause() }),
-	"resume":  forEachNode(func(_ *scriptStep, node *world.Node) { node.Resume() }),
-	"drain": forEachNode(func(s *scriptStep, node *world.Node) {
-		s.runOnEngine(node, func(e *engine.Engine) { e.Peers.StartDraining() })
-	}),
+	"crash":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Crash() }),
+	"restart":   forEachNode(func(_ *scriptStep, node *world.Node) { node.Restart() }),
+	"pause":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Pause() }),
+	"resume":    forEachNode(func(_ *scriptStep, node *world.Node) { node.Resume() }),
 	"fail-disk": forEachNode(func(_ *scriptStep, node *world.Node) { node.Disk.Fail() }),
 	"fill-disk": forEachNode(func(_ *scriptStep, node *world.Node) { node.Disk.IsFull = true }),
 	"slow-disk": forEachNode((*scriptStep).slowDisk),
@@ -107,10 +101,8 @@ type scriptState struct {
 	stream      *oracle.Stream
 	encoders    map[string]*encoder
 	connections map[string]*connection
-	// idleConnections have had an early Hello.
-	idleConnections map[*world.Node]*idleConnection
-	snapshots       map[*world.Node]world.DiskImage
-	packetRules     []*packetRule
+	snapshots   map[*world.Node]world.DiskImage
+	packetRules []*packetRule
 	// requestResult is that of the latest command that called awaitResult.
 	requestResult *string
 	// conditionEpoch is the result of the latest command "epoch".
@@ -156,11 +148,10 @@ func RunScript(config ClusterConfig, script string) error {
 
 func newScriptState(config ClusterConfig) *scriptState {
 	s := &scriptState{
-		Cluster:         NewCluster(config),
-		encoders:        map[string]*encoder{},
-		connections:     map[string]*connection{},
-		idleConnections: map[*world.Node]*idleConnection{},
-		snapshots:       map[*world.Node]world.DiskImage{},
+		Cluster:     NewCluster(config),
+		encoders:    map[string]*encoder{},
+		connections: map[string]*connection{},
+		snapshots:   map[*world.Node]world.DiskImage{},
 	}
 	s.stream, s.Network.Filter = s.oracle.GetStream("s"), s.filterPacket
 	s.RunFor(startupTime)

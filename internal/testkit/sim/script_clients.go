@@ -22,10 +22,6 @@ func (s *scriptStep) connectEncoder() string {
 	options := connectionOptions{sendsEarlyData: must(strconv.ParseBool(s.takeOption("early", "false")))}
 	options.isOptimistic = must(strconv.ParseBool(s.takeOption("optimistic", "false")))
 	options.editHello = helloEdits[s.takeOption("kind", "")]
-	if standby, found := s.idleConnections[s.getFirstNode()]; found {
-		options.standby = standby
-		delete(s.idleConnections, standby.node)
-	}
 	if must(strconv.ParseBool(s.takeOption("stall-after-hello", "false"))) {
 		options.onHello = func(c *connection) { c.isStalled = true }
 	}

@@ -64,10 +64,6 @@ func runSingleFault(seed uint64, trace io.Writer) {
 
 // newSingleFaultRun returns a cluster in steady state, and draws the nodes that are to fail.
 func newSingleFaultRun(seed uint64, trace io.Writer) *singleFaultRun {
-	return newSingleFaultRunWith(engine.DefaultOptions(), seed, trace)
-}
-
-func newSingleFaultRunWith(options engine.Options, seed uint64, trace io.Writer) *singleFaultRun {
 	const regionCount = 5
 	random := rand.New(rand.NewPCG(seed, 2))
 	layout := scenario{regionCount: regionCount}
@@ -77,7 +73,7 @@ func newSingleFaultRunWith(options engine.Options, seed uint64, trace io.Writer)
 	}
 	nodes = append(nodes, layout.describeNode(0, 2))
 	r := &singleFaultRun{latencies: map[[2]string]time.Duration{}, isCutFromClients: map[*world.Node]bool{}}
-	r.Cluster = NewCluster(ClusterConfig{Seed: seed, Map: topology.NewMap(nodes, 3), Options: options, HasLinkEvents: true, Trace: trace})
+	r.Cluster = NewCluster(ClusterConfig{Seed: seed, Map: topology.NewMap(nodes, 3), Options: engine.DefaultOptions(), HasLinkEvents: true, Trace: trace})
 	r.Tracef("phase: single fault")
 	r.drawGeography()
 	first := r.Nodes[0]

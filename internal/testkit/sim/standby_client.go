@@ -38,10 +38,9 @@ type standbyClient struct {
 
 // standbyLink is an idle connection. watch belongs to the node.
 type standbyLink struct {
-	node *world.Node
-	// idleConnection is nil until the handshake is complete.
-	*idleConnection
-	watch *standby.Watch
+	node   *world.Node
+	isOpen bool
+	watch  *standby.Watch
 }
 
 // exchange runs handle on node after one access latency. reply runs its argument after another.
@@ -86,7 +85,6 @@ func (c *standbyClient) moveTo(node *world.Node) {
 	}
 	if c.standby != nil && c.standby.node == node {
 		options.watchedOwner = c.connection.node.ID
-		options.standby = c.standby.idleConnection
 	}
 	options.onHello = c.serveSession
 	c.closeStandby()
@@ -151,8 +149,8 @@ func (c *standbyClient) openStandby(node topology.NodeID) {
 	link := &standbyLink{node: c.run.GetNode(node)}
 	c.standby = link
 	c.dialNode(link.node, func() {
-		link.idleConnection = c.openIdleConnection(link.node)
-		c.sendWatch(func() {})
+		link.isOpen = true
+		c.sendWatch()
 	})
 }
 
@@ -168,22 +166,16 @@ func (c *standbyClient) closeStandby() {
 	}
 }
 
-// sendWatch runs receiveHello on the node.
-func (c *standbyClient) sendWatch(receiveHello func()) {
+func (c *standbyClient) sendWatch() {
 	link, owner, sequence := c.standby, c.connection.node.ID, c.detector.GetSequence()
-	if link == nil || link.idleConnection == nil {
+	if link == nil || !link.isOpen {
 		return
 	}
 	c.exchange(link.node, func(e *engine.Engine, reply func(func())) {
-		if e != link.engine { // The model keeps a link across a restart.
-			link.engine, link.early = e, e.Ingest.NewEarlyTakeover()
-		}
 		sendNotice := func(state protocol.OwnerState) {
-			notice := link.handleOwnerState(state, link.watch.IsSilenceUnusual())
-			notice.Sequence = sequence
 			reply(func() {
 				if c.standby == link {
-					c.detector.HandleNotice(c.run.Now(), notice)
+					c.detector.HandleNotice(c.run.Now(), protocol.Notice{Owner: state, Sequence: sequence})
 					c.applyDecisions()
 				}
 			})
@@ -196,7 +188,6 @@ func (c *standbyClient) sendWatch(receiveHello func()) {
 		if err != nil {
 			panic(err)
 		}
-		receiveHello()
 		sendNotice(link.watch.GetState())
 	})
 }
@@ -214,12 +205,8 @@ func (c *standbyClient) applyDecisions() {
 		case handoff.Wait:
 			c.timer = c.run.AfterFunc(c.detector.GetDeadline()-c.run.Now(), c.applyDecisions)
 			return
-		case handoff.SendEarlyHello:
-			if c.connection.isResumed {
-				c.sendWatch(c.standby.createEarlyHello())
-			}
 		case handoff.Probe:
-			c.sendWatch(func() {})
+			c.sendWatch()
 		case handoff.ReconnectStandby:
 			c.openStandby(c.standby.node.ID)
 		case handoff.StartDialing:

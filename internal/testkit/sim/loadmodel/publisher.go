@@ -115,9 +115,10 @@ func (p *Publisher) startSession(opened *socket, watchedOwner topology.NodeID) {
 	}
 	current := &session{socket: opened, publisher: p}
 	p.startSupervision(current)
+	hello := ingest.Hello{Stream: p.Stream, IsOptimistic: true, AcceptsRedirect: !p.wasRedirected, WatchedOwner: watchedOwner}
 	sendHello := func() {
-		hello := p.createHello(watchedOwner)
-		hello.Early, p.sentCount = opened.early, p.ackedCount
+		p.attempt++
+		hello.State, hello.Attempt, hello.AckedOffset, p.sentCount = p.state, p.attempt, p.Media.getOffset(p.ackedCount), p.ackedCount
 		current.sendUp(frameBytes, func() { current.start(hello) })
 		p.sendChunks()
 	}
@@ -125,7 +126,6 @@ func (p *Publisher) startSession(opened *socket, watchedOwner topology.NodeID) {
 		sendHello()
 		return
 	}
-	hello := ingest.Hello{Stream: p.Stream, IsOptimistic: true, AcceptsRedirect: !p.wasRedirected}
 	current.sendUp(frameBytes, func() {
 		current.engine.Ingest.CreateSessionFor(hello, func(state ingest.ResumeState, _ record.Record, err error) {
 			if redirect, isRedirect := errors.AsType[*ingest.RedirectError](err); isRedirect {
@@ -144,12 +144,6 @@ func (p *Publisher) startSession(opened *socket, watchedOwner topology.NodeID) {
 	})
 }
 
-// createHello takes the next attempt number.
-func (p *Publisher) createHello(watchedOwner topology.NodeID) ingest.Hello {
-	p.attempt++
-	return ingest.Hello{Stream: p.Stream, State: p.state, Attempt: p.attempt, AckedOffset: p.Media.getOffset(p.ackedCount), WatchedOwner: watchedOwner}
-}
-
 // followRedirect closes the first connection at once, whereas a client keeps it in case target fails.
 func (p *Publisher) followRedirect(target topology.NodeID) {
 	p.stopSupervision()
@@ -158,7 +152,7 @@ func (p *Publisher) followRedirect(target topology.NodeID) {
 }
 
 func (p *Publisher) handleResume(state ingest.ResumeState, committed protocol.Offset) {
-	p.state, p.hasResumed, p.isAdmitted, p.session.isResumed = state, true, true, true
+	p.state, p.hasResumed, p.isAdmitted = state, true, true
 	p.handleAck(committed)
 }
 

@@ -17,8 +17,6 @@ type session struct {
 	advice    standby.Advice
 	sentAt    time.Duration
 	isEnded   bool
-	// isResumed is the client's view.
-	isResumed bool
 }
 
 func (s *session) start(hello ingest.Hello) {

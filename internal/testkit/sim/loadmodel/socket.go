@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/engine"
-	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -24,16 +23,15 @@ type socket struct {
 	isOpen   bool
 	// isClosed is the client's view.
 	isClosed bool
-	// onClose and early belong to the node.
+	// onClose runs on the node.
 	onClose func()
-	early   *ingest.EarlyTakeover
 }
 
 // dial calls onOpen after the round trips of TCP, TLS and the upgrade, unless the node is silent.
 func (c *Cluster) dial(home, node *world.Node, onOpen func(*socket)) *socket {
 	latency := c.getLatency(home, node) + c.config.AccessRoundTrip/2
 	s := &socket{
-		node: node, engine: c.engines[node], latency: latency, onClose: func() {}, early: c.engines[node].Ingest.NewEarlyTakeover(),
+		node: node, engine: c.engines[node], latency: latency, onClose: func() {},
 		up: c.NewConnection(nil, node, latency, windowSocketCount), down: c.NewConnection(node, nil, latency, 1),
 	}
 	c.AfterFunc(2*latency, func() {

@@ -8,7 +8,6 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/handoff"
-	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/standby"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -133,17 +132,10 @@ func (p *Publisher) handleAdvice(advice standby.Advice) {
 func (p *Publisher) openStandby(node topology.NodeID) {
 	p.standby.close()
 	p.detector.HandleStandbyLoss()
-	p.standby = p.cluster.dial(p.Home, p.cluster.GetNode(node), func(*socket) { p.sendWatch(nil) })
+	p.standby = p.cluster.dial(p.Home, p.cluster.GetNode(node), func(*socket) { p.sendWatch() })
 }
 
-func (p *Publisher) sendEarlyHello() {
-	if p.session.isResumed {
-		p.sendWatch(new(p.createHello(p.session.node.ID)))
-	}
-}
-
-// sendWatch has an early Hello, unless hello is nil.
-func (p *Publisher) sendWatch(hello *ingest.Hello) {
+func (p *Publisher) sendWatch() {
 	link, owner, sequence := p.standby, p.session.node.ID, p.detector.GetSequence()
 	if link == nil || !link.isOpen {
 		return
@@ -151,12 +143,10 @@ func (p *Publisher) sendWatch(hello *ingest.Hello) {
 	link.sendUp(frameBytes, func() {
 		var watch *standby.Watch
 		sendNotice := func(state protocol.OwnerState) {
-			notice := link.early.HandleOwnerState(state, watch.IsSilenceUnusual())
-			notice.Sequence = sequence
 			link.sendDown(func() {
 				if p.standby == link {
 					p.watch = watch
-					p.detector.HandleNotice(p.cluster.Now(), notice)
+					p.detector.HandleNotice(p.cluster.Now(), protocol.Notice{Owner: state, Sequence: sequence})
 					p.applyDecisions()
 				}
 			})
@@ -167,9 +157,6 @@ func (p *Publisher) sendWatch(hello *ingest.Hello) {
 			panic(err)
 		}
 		link.onClose = watch.Close
-		if hello != nil {
-			link.early.SetHello(*hello)
-		}
 		sendNotice(watch.GetState())
 	})
 }
@@ -183,10 +170,8 @@ func (p *Publisher) applyDecisions() {
 		case handoff.Wait:
 			p.timer = c.AfterFunc(p.detector.GetDeadline()-c.Now(), p.applyDecisions)
 			return
-		case handoff.SendEarlyHello:
-			p.sendEarlyHello()
 		case handoff.Probe:
-			p.sendWatch(nil)
+			p.sendWatch()
 		case handoff.ReconnectStandby:
 			p.openStandby(p.standby.node.ID)
 		case handoff.StartDialing:

@@ -44,7 +44,7 @@ type Test string
 
 // ListMutants returns the mutants of all rules.
 func ListMutants() []Mutant {
-	return slices.Concat(leaseMutants, segmentMutants, bufferMutants, repairMutants, witnessMutants, keyMutants, releaseMutants, broadcastMutants, timeMutants, earlyTakeoverMutants, liveMutants)
+	return slices.Concat(leaseMutants, segmentMutants, bufferMutants, repairMutants, witnessMutants, keyMutants, releaseMutants, broadcastMutants, timeMutants, liveMutants)
 }
 
 // CheckPasses returns an error unless the test exists and passes on the unchanged code.
