@@ -46,15 +46,15 @@ func needsStartTime(latest record.Record) bool {
 
 // trackReconnectWindow returns the time until the stream of latest ends. It counts on the local
 // monotonic clock, so a wrong calendar time never ends a stream early.
-func (s *Service) trackReconnectWindow(task *streamTask, latest record.Record) time.Duration {
+func (c *coordinator) trackReconnectWindow(task *streamTask, latest record.Record) time.Duration {
 	if current := identifyDisconnection(latest); task.disconnection != current {
-		task.disconnection, task.disconnectedAt = current, s.env.Now()
+		task.disconnection, task.disconnectedAt = current, c.env.Now()
 	}
-	return max(s.getReconnectWindow(latest)-(s.env.Now()-task.disconnectedAt), 0)
+	return max(c.getReconnectWindow(latest)-(c.env.Now()-task.disconnectedAt), 0)
 }
 
-func (s *Service) getReconnectWindow(latest record.Record) time.Duration {
-	window := min(cmp.Or(latest.Attributes.ReconnectWindow, never), s.options.BroadcastTimeout, never)
+func (n *nodeContext) getReconnectWindow(latest record.Record) time.Duration {
+	window := min(cmp.Or(latest.Attributes.ReconnectWindow, never), n.options.BroadcastTimeout, never)
 	if mayHoldDirectInput(latest) {
 		window = max(window, directinput.WatchTimeout)
 	}
@@ -86,11 +86,11 @@ func (i *inspection) enforceReconnectWindow(done func(error)) {
 }
 
 // endDisconnectedStream keeps the session of a publisher that may have a spool, or input on a node (S8). Any later record refuses it.
-func (s *Service) endDisconnectedStream(stream string, latest record.Record, done func(error)) {
+func (n *nodeContext) endDisconnectedStream(stream string, latest record.Record, done func(error)) {
 	if latest.Attributes.ReconnectWindow > 0 && latest.FindInputNode() == "" {
-		s.node.Ingest.EndStreamIfUnchanged(stream, latest.Revision, done)
+		n.node.Ingest.EndStreamIfUnchanged(stream, latest.Revision, done)
 	} else {
-		s.node.Ingest.TimeOutStream(stream, latest.Revision, done)
+		n.node.Ingest.TimeOutStream(stream, latest.Revision, done)
 	}
 }
 

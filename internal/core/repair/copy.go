@@ -20,7 +20,7 @@ var errNoSpareSpace = errors.New("the free space is kept for live streams and la
 
 // segmentCopy completes the local copy of a sealed segment.
 type segmentCopy struct {
-	*Service
+	*replicaServer
 	key    record.SegmentKey
 	sealed record.Descriptor
 	// sources has a descriptor for each replica or archive to read. Fetching from one at a time avoids
@@ -48,14 +48,14 @@ type stripe struct {
 }
 
 // copySegment verifies the local prefix of a segment and fetches the rest, all stripes at once.
-func (s *Service) copySegment(key record.SegmentKey, request *transferRequest, done func(error)) {
+func (r *replicaServer) copySegment(key record.SegmentKey, request *transferRequest, done func(error)) {
 	sealed := request.Segment
-	c := &segmentCopy{Service: s, key: key, sealed: sealed, sources: s.listSources(sealed), batchCount: 1, done: done}
+	c := &segmentCopy{replicaServer: r, key: key, sealed: sealed, sources: r.listSources(sealed), batchCount: 1, done: done}
 	c.salvageIndex = len(c.sources)
 	for _, node := range request.SalvageSources {
 		c.sources, c.needsVerification = append(c.sources, record.Descriptor{Replicas: []record.Replica{{Node: node}}}), true
 	}
-	s.node.Chunks.FindEnd(key, sealed.Start, true, func(from protocol.Offset, err error) {
+	r.node.Chunks.FindEnd(key, sealed.Start, true, func(from protocol.Offset, err error) {
 		if errors.Is(err, env.ErrQueueFull) {
 			c.err = err
 		} else if err != nil { // New chunks replace the unreadable ones.
@@ -69,9 +69,9 @@ func (s *Service) copySegment(key record.SegmentKey, request *transferRequest, d
 }
 
 // listSources returns the other reachable replicas in random order, and then the archive.
-func (s *Service) listSources(sealed record.Descriptor) (sources []record.Descriptor) {
-	replicas := filterReplicas(sealed.Replicas, func(node topology.NodeID) bool { return node != s.env.Self && s.node.Peers.GetStatus(node).IsReachable })
-	for _, index := range s.env.Random.Perm(len(replicas)) {
+func (r *replicaServer) listSources(sealed record.Descriptor) (sources []record.Descriptor) {
+	replicas := filterReplicas(sealed.Replicas, func(node topology.NodeID) bool { return node != r.env.Self && r.node.Peers.GetStatus(node).IsReachable })
+	for _, index := range r.env.Random.Perm(len(replicas)) {
 		source := sealed
 		source.Replicas, source.Archived = replicas[index:index+1], false
 		sources = append(sources, source)
@@ -236,10 +236,10 @@ func (c *segmentCopy) completeBatch() {
 			c.env.Logger.Warn("repair copy failed", "segment", c.key.String(), "error", err)
 		} else {
 			c.env.Witness.SetChunkPosition(uint64(c.node.Chunks.GetPosition())) // W1: a descriptor may now rely on this copy.
-			c.clearDamage(c.key)
+			c.inventory.clearDamage(c.key)
 		}
 		// The request may be late, or its coordinator may never list the copy.
-		c.scheduleCollection(c.key)
+		c.collector.scheduleCollection(c.key)
 		c.done(err)
 	})
 }

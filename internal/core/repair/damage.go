@@ -10,80 +10,80 @@ import (
 )
 
 // handleDamage follows each discovery of the chunk store. key is nil if the segments are unknown.
-func (s *Service) handleDamage(key *record.SegmentKey) {
+func (own *inventory) handleDamage(key *record.SegmentKey) {
 	if key == nil {
-		s.inventory.hasUnlistedDamage = true
-	} else if !s.isDamaged(*key) {
-		s.markDamaged(*key)
-		s.reportDamagedCopy(*key)
+		own.hasUnlistedDamage = true
+	} else if !own.isDamaged(*key) {
+		own.markDamaged(*key)
+		own.reportDamagedCopy(*key)
 	}
 }
 
 // handleFailedRead reports a copy. One that is merely short needs no mark, since the index shows that.
-func (s *Service) handleFailedRead(stream string, segment record.Descriptor) {
+func (own *inventory) handleFailedRead(stream string, segment record.Descriptor) {
 	key := record.SegmentKey{Stream: stream, ID: segment.ID}
-	s.reportDamage(stream, segment)
-	if s.isDamaged(key) {
+	own.reporter.reportDamage(stream, segment)
+	if own.isDamaged(key) {
 		return
 	}
-	s.verifications.addJob(key, 0, func(release func()) {
+	own.verifications.addJob(key, 0, func(release func()) {
 		finish := func(_ []protocol.Chunk, err error) {
 			if err != nil && !errors.Is(err, env.ErrNotStored) && !errors.Is(err, env.ErrQueueFull) {
-				s.markDamaged(key)
+				own.markDamaged(key)
 			}
 			release()
 		}
-		s.node.Chunks.FindEnd(key, segment.Start, true, func(end protocol.Offset, err error) {
+		own.node.Chunks.FindEnd(key, segment.Start, true, func(end protocol.Offset, err error) {
 			if err != nil || segment.End != 0 && end >= segment.End {
 				finish(nil, err)
 				return
 			}
-			s.node.Chunks.Read(key, end, end+1, 1, finish)
+			own.node.Chunks.Read(key, end, end+1, 1, finish)
 		})
 	})
 }
 
-func (s *Service) isDamaged(key record.SegmentKey) bool {
-	return slices.Contains(s.inventory.Damaged, key)
+func (own *inventory) isDamaged(key record.SegmentKey) bool {
+	return slices.Contains(own.Damaged, key)
 }
 
-func (s *Service) markDamaged(key record.SegmentKey) {
-	s.node.Replica.FailSegment(key)
-	switch own := &s.inventory; {
-	case s.isDamaged(key):
+func (own *inventory) markDamaged(key record.SegmentKey) {
+	own.node.Replica.FailSegment(key)
+	switch {
+	case own.isDamaged(key):
 	case len(own.Damaged) < maxDamagedCopies:
 		own.Damaged = append(own.Damaged, key)
-		s.saveInventory(func() {})
+		own.saveInventory(func() {})
 	default:
 		own.hasUnlistedDamage = true
 	}
 }
 
-func (s *Service) clearDamage(key record.SegmentKey) {
-	if index := slices.Index(s.inventory.Damaged, key); index >= 0 {
-		s.inventory.Damaged = slices.Delete(s.inventory.Damaged, index, index+1)
-		s.saveInventory(func() {})
+func (own *inventory) clearDamage(key record.SegmentKey) {
+	if index := slices.Index(own.Damaged, key); index >= 0 {
+		own.Damaged = slices.Delete(own.Damaged, index, index+1)
+		own.saveInventory(func() {})
 	}
 }
 
 // reportDamagedCopies repeats the reports, because a coordinator keeps them only in memory.
-func (s *Service) reportDamagedCopies() {
-	s.inventory.hasUnreportedDamage = false
-	for _, key := range s.inventory.Damaged {
-		s.reportDamagedCopy(key)
+func (own *inventory) reportDamagedCopies() {
+	own.hasUnreportedDamage = false
+	for _, key := range own.Damaged {
+		own.reportDamagedCopy(key)
 	}
 }
 
-func (s *Service) reportDamagedCopy(key record.SegmentKey) {
-	s.verifications.addJob(key, lowestPriority, func(release func()) {
-		s.locateSegment(key, func(current *record.Descriptor, err error) {
+func (own *inventory) reportDamagedCopy(key record.SegmentKey) {
+	own.verifications.addJob(key, lowestPriority, func(release func()) {
+		own.locateSegment(key, func(current *record.Descriptor, err error) {
 			switch {
 			case err != nil:
-				s.inventory.hasUnreportedDamage = true
-			case current != nil && hasReplica(current.Replicas, s.env.Self):
-				s.reportDamage(key.Stream, *current)
+				own.hasUnreportedDamage = true
+			case current != nil && hasReplica(current.Replicas, own.env.Self):
+				own.reporter.reportDamage(key.Stream, *current)
 			default:
-				s.clearDamage(key)
+				own.clearDamage(key)
 			}
 			release()
 		})

@@ -9,39 +9,39 @@ import (
 // prioritizeDegradedStream advances the inspection of a stream with a degraded segment, unless an outage is
 // the only cause. An outage degrades thousands of streams while the lease layer serves their takeovers,
 // so those are only audited, and advanced if a segment is down to its last copy.
-func (s *Service) prioritizeDegradedStream(task *streamTask) {
-	s.node.Lease.PrefetchStream(task.Stream, task.From, 1, func() {
-		latest := s.node.Lease.GetLocalRecord(task.Stream)
+func (c *coordinator) prioritizeDegradedStream(task *streamTask) {
+	c.node.Lease.PrefetchStream(task.Stream, task.From, 1, func() {
+		latest := c.node.Lease.GetLocalRecord(task.Stream)
 		unmoved := slices.DeleteFunc(slices.Clone(latest.Sealed), func(sealed record.Descriptor) bool {
-			return s.node.Lease.HasLocalDescriptor(task.Stream, sealed.End)
+			return c.node.Lease.HasLocalDescriptor(task.Stream, sealed.End)
 		})
 		isStale := task.Revision.IsAfter(latest.Revision)
-		if isStale || !slices.ContainsFunc(unmoved, s.awaitsUnreachableNode) {
-			s.advanceInspection(streamReport{Stream: task.Stream, From: noOffset, NeedsQuorum: isStale || len(unmoved) > 0, isBackground: true})
+		if isStale || !slices.ContainsFunc(unmoved, c.awaitsUnreachableNode) {
+			c.advanceInspection(streamReport{Stream: task.Stream, From: noOffset, NeedsQuorum: isStale || len(unmoved) > 0, isBackground: true})
 			return
 		}
 		for _, sealed := range unmoved {
 			if sealed.End > task.degradedAuditEnd {
 				task.degradedAuditEnd = sealed.End
-				s.auditSegment(task.Stream, sealed, s.advanceLastCopy)
+				c.auditor.auditSegment(task.Stream, sealed, c.advanceLastCopy)
 			}
 		}
 	})
 }
 
 // awaitsUnreachableNode reports that one of the replicas is unreachable, or that no node can take a missing copy.
-func (s *Service) awaitsUnreachableNode(sealed record.Descriptor) bool {
+func (c *coordinator) awaitsUnreachableNode(sealed record.Descriptor) bool {
 	if len(sealed.Replicas) < record.ReplicaCount {
-		if _, found := s.chooseTarget(auditedSegment{Descriptor: sealed, states: slices.Repeat([]copyState{copyComplete}, len(sealed.Replicas))}, sealed.Replicas); !found {
+		if _, found := c.planner.chooseTarget(auditedSegment{Descriptor: sealed, states: slices.Repeat([]copyState{copyComplete}, len(sealed.Replicas))}, sealed.Replicas); !found {
 			return true
 		}
 	}
-	return slices.ContainsFunc(sealed.Replicas, s.isUnreachable)
+	return slices.ContainsFunc(sealed.Replicas, c.isUnreachable)
 }
 
 // advanceLastCopy requests an urgent inspection if a repair could add to the only copy of a segment.
-func (s *Service) advanceLastCopy(audited auditedSegment) {
-	if s.planWork(audited).isUrgent {
-		s.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true, IsUrgent: true})
+func (c *coordinator) advanceLastCopy(audited auditedSegment) {
+	if c.planWork(audited).isUrgent {
+		c.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true, IsUrgent: true})
 	}
 }

@@ -16,15 +16,14 @@ type EraseCheck struct {
 	LastCopyStream string
 }
 
-// CheckErase asks every reachable node what depends on the disks of nodes.
-func (s *Service) CheckErase(nodes []topology.NodeID, done func(EraseCheck)) {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return s.getNode(node).State == topology.NodeRemoved })
+func (b *backlogCounter) checkErase(nodes []topology.NodeID, done func(EraseCheck)) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return b.getNode(node).State == topology.NodeRemoved })
 	if len(nodes) == 0 {
-		s.env.Post(func() { done(EraseCheck{}) })
+		b.env.Post(func() { done(EraseCheck{}) })
 		return
 	}
-	reachable := s.listReachableNodes()
-	s.collectBacklogs(reachable, nodes, func(total clusterBacklog) {
+	reachable := b.listReachableNodes()
+	b.collectBacklogs(reachable, nodes, func(total clusterBacklog) {
 		var reasons []string
 		addReason := func(applies bool, format string, arguments ...any) {
 			if applies {
@@ -38,24 +37,24 @@ func (s *Service) CheckErase(nodes []topology.NodeID, done func(EraseCheck)) {
 			}
 		}
 		addReason(len(total.unknownNodes) > 0, "the state of nodes %v is not known yet", total.unknownNodes)
-		addReason(total.incompleteShardCount > 0, "the copies of %d of %d shards are not counted yet", total.incompleteShardCount, len(s.shards))
+		addReason(total.incompleteShardCount > 0, "the copies of %d of %d shards are not counted yet", total.incompleteShardCount, len(b.coordinator.shards))
 		found := total.selected
 		addReason(found.OpenSegments > 0, "%d open segments list %v, and their recovery may need those copies", found.OpenSegments, nodes)
 		addReason(found.AtRiskSegments > 0, "%d sealed segments that list %v lack another copy too", found.AtRiskSegments, nodes)
 		if found.ExampleStream != "" {
 			reasons[len(reasons)-1] += fmt.Sprintf("; see stream %q", found.ExampleStream)
 		}
-		shardCount := s.countDependentShards(nodes, total.replies)
+		shardCount := b.countDependentShards(nodes, total.replies)
 		addReason(shardCount > 0, "%d shards with lease registers on %v are moving, or lack a majority of other acceptors that vote", shardCount, nodes)
 		done(EraseCheck{reasons, found.LastCopies, found.LastCopyStream})
 	})
 }
 
 // countDependentShards counts the shards in which one of nodes could not catch up from an empty disk (L5).
-func (s *Service) countDependentShards(nodes []topology.NodeID, replies map[topology.NodeID]*backlogReply) (shardCount int) {
+func (b *backlogCounter) countDependentShards(nodes []topology.NodeID, replies map[topology.NodeID]*backlogReply) (shardCount int) {
 	isErased := func(node topology.NodeID) bool { return slices.Contains(nodes, node) }
 	hasErasedMember := func(group topology.Group) bool { return slices.ContainsFunc(group.Members, isErased) }
-	for shardIndex, shard := range s.env.Topology.Map().Shards {
+	for shardIndex, shard := range b.env.Topology.Map().Shards {
 		voterCount := 0
 		for _, node := range shard.Group.Members {
 			if reply := replies[node]; reply != nil && !isErased(node) && slices.Contains(reply.VotingShards, shardIndex) {

@@ -6,11 +6,11 @@ import (
 )
 
 func (s *Service) RequestCopy(node topology.NodeID, stream string, sealed record.Descriptor, done func(error)) {
-	s.requestTransfer(node, &transferRequest{Stream: stream, Segment: sealed}, done)
+	s.jobs.requestTransfer(node, &transferRequest{Stream: stream, Segment: sealed}, done)
 }
 
-func (s *Service) QueueCollection(key record.SegmentKey) { s.queueCollection(key, 0) }
+func (s *Service) QueueCollection(key record.SegmentKey) { s.collector.queueCollection(key, 0) }
 
-func (s *Service) CountTasks() int { return s.tasks.Len() }
+func (s *Service) CountTasks() int { return s.coordinator.tasks.Len() }
 
 const MaxWaitingJobs = maxWaitingJobs

@@ -20,44 +20,44 @@ type fallbackTimeout struct {
 }
 
 // updateFallbackTimeout follows each record that this node accepts.
-func (s *Service) updateFallbackTimeout(stream string, accepted record.Record) {
+func (a *acceptor) updateFallbackTimeout(stream string, accepted record.Record) {
 	current := identifyDisconnection(accepted)
-	if previous, found := s.fallbackTimeouts[stream]; found {
+	if previous, found := a.fallbackTimeouts[stream]; found {
 		if isAwaitingReconnect(accepted) && previous.disconnection == current {
 			return
 		}
 		previous.timer.Stop()
-		delete(s.fallbackTimeouts, stream)
+		delete(a.fallbackTimeouts, stream)
 	}
 	if isAwaitingReconnect(accepted) {
-		s.fallbackTimeouts[stream] = &fallbackTimeout{disconnection: current}
-		s.scheduleFallbackEnd(stream, s.getReconnectWindow(accepted))
+		a.fallbackTimeouts[stream] = &fallbackTimeout{disconnection: current}
+		a.scheduleFallbackEnd(stream, a.getReconnectWindow(accepted))
 	}
 }
 
 // scheduleFallbackEnd waits one audit delay beyond window, and longer by the acceptor's index, so that they do not compete.
-func (s *Service) scheduleFallbackEnd(stream string, window time.Duration) {
-	timeout, index := s.fallbackTimeouts[stream], slices.Index(s.node.Lease.GetAcceptors(stream), s.env.Self)
-	timeout.timer = s.env.AfterElapsed(window+s.options.AuditDelay+time.Duration(index)*s.getShortDelay(), func() {
-		s.fallbackEnds.addJob(timeout, 0, func(release func()) {
-			s.node.Lease.PrefetchStream(stream, 0, 1, func() { s.runFallbackEnd(stream, timeout, release) })
+func (a *acceptor) scheduleFallbackEnd(stream string, window time.Duration) {
+	timeout, index := a.fallbackTimeouts[stream], slices.Index(a.node.Lease.GetAcceptors(stream), a.env.Self)
+	timeout.timer = a.env.AfterElapsed(window+a.options.AuditDelay+time.Duration(index)*a.getShortDelay(), func() {
+		a.fallbackEnds.addJob(timeout, 0, func(release func()) {
+			a.node.Lease.PrefetchStream(stream, 0, 1, func() { a.runFallbackEnd(stream, timeout, release) })
 		})
 	})
 }
 
-func (s *Service) runFallbackEnd(stream string, timeout *fallbackTimeout, release func()) {
+func (a *acceptor) runFallbackEnd(stream string, timeout *fallbackTimeout, release func()) {
 	handleResult := func(err error) {
-		s.env.Post(release)
+		a.env.Post(release)
 		switch {
-		case s.fallbackTimeouts[stream] != timeout:
+		case a.fallbackTimeouts[stream] != timeout:
 		case err != nil && protocol.GetCode(err).IsRetryable():
-			s.scheduleFallbackEnd(stream, 0)
+			a.scheduleFallbackEnd(stream, 0)
 		default:
-			delete(s.fallbackTimeouts, stream)
+			delete(a.fallbackTimeouts, stream)
 		}
 	}
-	if latest := s.node.Lease.GetLocalRecord(stream); isAwaitingReconnect(latest) && identifyDisconnection(latest) == timeout.disconnection {
-		s.endDisconnectedStream(stream, latest, handleResult)
+	if latest := a.node.Lease.GetLocalRecord(stream); isAwaitingReconnect(latest) && identifyDisconnection(latest) == timeout.disconnection {
+		a.endDisconnectedStream(stream, latest, handleResult)
 	} else {
 		handleResult(nil)
 	}

@@ -14,7 +14,7 @@ const descriptorPageSize = 64
 // inspection compares the chosen state of one stream with the required state, and queues the
 // work that is missing. It repeats until it finds none, so a job that fails needs no retry of its own.
 type inspection struct {
-	*Service
+	*coordinator
 	task   *streamTask
 	stream string
 	// latest and listDescriptors give chosen values, except in a local inspection, which changes nothing.
@@ -32,19 +32,19 @@ type inspection struct {
 	release          func()
 }
 
-func (s *Service) newInspection(task *streamTask, release func()) *inspection {
-	s.env.Metrics.Add(inspectionsCounter, 1)
-	i := &inspection{Service: s, task: task, stream: task.Stream, cursor: task.From, unfinishedFrom: noOffset, release: release}
+func (c *coordinator) newInspection(task *streamTask, release func()) *inspection {
+	c.env.Metrics.Add(inspectionsCounter, 1)
+	i := &inspection{coordinator: c, task: task, stream: task.Stream, cursor: task.From, unfinishedFrom: noOffset, release: release}
 	i.isDegraded, i.wasUrgent, i.laggingSealCount = task.IsDegraded, task.IsUrgent, task.laggingSealCount
 	task.From, task.repairCount, task.IsDegraded, task.IsUrgent = noOffset, 0, false, false
 	return i
 }
 
-func (s *Service) inspectByQuorum(task *streamTask, release func()) {
-	i := s.newInspection(task, release)
-	task.NeedsQuorum, i.listDescriptors = false, s.node.Lease.ListDescriptors
+func (c *coordinator) inspectByQuorum(task *streamTask, release func()) {
+	i := c.newInspection(task, release)
+	task.NeedsQuorum, i.listDescriptors = false, c.node.Lease.ListDescriptors
 	// ResolveRecord also seals an open segment whose owner is gone.
-	s.node.Ingest.ResolveRecord(i.stream, func(chosen record.Record, err error) {
+	c.node.Ingest.ResolveRecord(i.stream, func(chosen record.Record, err error) {
 		if err != nil {
 			i.finish(err)
 			return
@@ -54,20 +54,10 @@ func (s *Service) inspectByQuorum(task *streamTask, release func()) {
 			i.broadcastDeletion()
 		}
 		// The lease may not have expired yet, or too few replicas may have answered the probes.
-		i.needsRetry = s.mayBeAbandoned(chosen.Open)
+		i.needsRetry = c.mayBeAbandoned(chosen.Open)
 		i.inspectLiveLogs()
 		i.moveDescriptors(continueWith(i.finish, i.runSteps))
 	})
-}
-
-// mayBeAbandoned reports an open segment with an unreachable owner, or with a restarted replica,
-// which no longer tracks the lease.
-func (s *Service) mayBeAbandoned(open *record.Descriptor) bool {
-	hasRestarted := func(replica record.Replica) bool {
-		status := s.node.Peers.GetStatus(replica.Node)
-		return status.IsReachable && status.Boot != replica.Boot
-	}
-	return open != nil && (!s.node.Peers.GetStatus(open.Owner).IsReachable || slices.ContainsFunc(open.Replicas, hasRestarted))
 }
 
 // runSteps runs the steps independently, so that an archive outage does not delay a repair.
@@ -104,7 +94,7 @@ func (i *inspection) auditSegments(done func(error)) {
 			return
 		}
 		runConcurrently(page, func(sealed record.Descriptor, done func(error)) {
-			i.auditSegment(i.stream, sealed, func(audited auditedSegment) {
+			i.auditor.auditSegment(i.stream, sealed, func(audited auditedSegment) {
 				work := i.planWork(audited)
 				if !work.isEmpty() {
 					i.unfinishedFrom = min(i.unfinishedFrom, audited.Start)
@@ -123,9 +113,9 @@ func (i *inspection) auditSegments(done func(error)) {
 }
 
 // handleJobResult requests the inspection that follows a change. A confirmation needs one only after an error.
-func (s *Service) handleJobResult(audited auditedSegment, kind jobKind, err error) {
+func (c *coordinator) handleJobResult(audited auditedSegment, kind jobKind, err error) {
 	if isConfirmation := kind == confirmationJob; isConfirmation == (err != nil) {
-		s.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true})
+		c.requestInspection(streamReport{Stream: audited.stream, From: audited.Start, NeedsQuorum: true})
 	}
 }
 

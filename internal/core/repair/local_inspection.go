@@ -15,17 +15,17 @@ var (
 
 // inspectLocally audits the segments in this node's own registers, and sends no lease message.
 // The jobs that it queues change only chosen descriptors.
-func (s *Service) inspectLocally(task *streamTask, release func()) {
-	i := s.newInspection(task, release)
-	s.node.Lease.PrefetchStream(i.stream, 0, 1, i.auditLocalRegisters)
+func (c *coordinator) inspectLocally(task *streamTask, release func()) {
+	i := c.newInspection(task, release)
+	c.node.Lease.PrefetchStream(i.stream, 0, 1, i.auditLocalRegisters)
 }
 
 func (i *inspection) auditLocalRegisters() {
-	s, task := i.Service, i.task
-	latest := s.node.Lease.GetLocalRecord(i.stream)
+	task := i.task
+	latest := i.node.Lease.GetLocalRecord(i.stream)
 	isStale := !latest.Exists() || task.Revision.IsAfter(latest.Revision)
 	// A trim that is not chosen would hide the reported segments.
-	if task.NeedsQuorum || isStale || s.mayBeAbandoned(latest.Open) || i.cursor < latest.StartOffset || isRetainedLiveLog(i.stream, latest) {
+	if task.NeedsQuorum || isStale || i.mayBeAbandoned(latest.Open) || i.cursor < latest.StartOffset || isRetainedLiveLog(i.stream, latest) {
 		i.finish(errNeedsQuorum)
 		return
 	}

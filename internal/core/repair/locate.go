@@ -16,25 +16,25 @@ const searchPageSize = 16
 
 var errNotClosed = errors.New("no chosen record has closed the segment")
 
-func (s *Service) readChosenRecord(stream string, done func(record.Record, error)) {
-	s.node.Lease.Read(stream, func(snapshot lease.Snapshot, err error) {
+func (n *nodeContext) readChosenRecord(stream string, done func(record.Record, error)) {
+	n.node.Lease.Read(stream, func(snapshot lease.Snapshot, err error) {
 		if err != nil || snapshot.IsChosen {
 			done(snapshot.Record, err)
 			return
 		}
-		s.node.Ingest.ResolveRecord(stream, done)
+		n.node.Ingest.ResolveRecord(stream, done)
 	})
 }
 
 // locateSegment returns the latest chosen descriptor of a closed segment. A nil descriptor without
 // an error is positive evidence that the segment is abandoned or trimmed, both of which are final.
-func (s *Service) locateSegment(key record.SegmentKey, done func(*record.Descriptor, error)) {
-	s.readChosenRecord(key.Stream, func(chosen record.Record, err error) {
+func (n *nodeContext) locateSegment(key record.SegmentKey, done func(*record.Descriptor, error)) {
+	n.readChosenRecord(key.Stream, func(chosen record.Record, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		locateInLog(key, chosen, s.node.Lease.ListDescriptors, done)
+		locateInLog(key, chosen, n.node.Lease.ListDescriptors, done)
 	})
 }
 
@@ -61,18 +61,18 @@ func locateInLog(key record.SegmentKey, chosen record.Record, listDescriptors de
 
 // findListedCopies asks the coordinators which of keys their own registers list on this node. That is
 // a hint, which saves a quorum read for each copy that stays.
-func (s *Service) findListedCopies(keys []record.SegmentKey, done func(map[record.SegmentKey]auditedCopy)) {
+func (w *sweep) findListedCopies(keys []record.SegmentKey, done func(map[record.SegmentKey]auditedCopy)) {
 	var coordinators []topology.NodeID
 	batches, listed := map[topology.NodeID][]record.SegmentKey{}, map[record.SegmentKey]auditedCopy{}
 	for _, key := range keys {
-		coordinator := s.FindCoordinator(key.Stream)
+		coordinator := w.monitor.findCoordinator(key.Stream)
 		batches[coordinator] = append(batches[coordinator], key)
-		if len(batches[coordinator]) == 1 && s.node.Peers.GetStatus(coordinator).IsReachable {
+		if len(batches[coordinator]) == 1 && w.node.Peers.GetStatus(coordinator).IsReachable {
 			coordinators = append(coordinators, coordinator)
 		}
 	}
 	runConcurrently(coordinators, func(coordinator topology.NodeID, done func(error)) {
-		env.Call(s.env.Router, coordinator, &locateRequest{batches[coordinator]}, queryTimeout, func(_ env.Sender, reply *locateReply, err error) {
+		env.Call(w.env.Router, coordinator, &locateRequest{batches[coordinator]}, queryTimeout, func(_ env.Sender, reply *locateReply, err error) {
 			if err == nil {
 				for _, found := range reply.Listed {
 					listed[found.Key] = found
@@ -83,16 +83,16 @@ func (s *Service) findListedCopies(keys []record.SegmentKey, done func(map[recor
 	}, func(error) { done(listed) })
 }
 
-func (s *Service) serveLocate(from env.Sender, request *locateRequest, respond func(*locateReply)) {
+func (c *coordinator) serveLocate(from env.Sender, request *locateRequest, respond func(*locateReply)) {
 	reply := &locateReply{}
 	listLocally := func(stream string, from protocol.Offset, maxCount int, done func([]record.Descriptor, error)) {
-		done(s.node.Lease.ListLocalDescriptors(stream, from, maxCount), nil)
+		done(c.node.Lease.ListLocalDescriptors(stream, from, maxCount), nil)
 	}
 	for _, key := range request.Keys {
-		if !s.getShard(key.Stream).isValid {
+		if !c.getShard(key.Stream).isValid {
 			continue
 		}
-		locateInLog(key, s.node.Lease.GetLocalRecord(key.Stream), listLocally, func(local *record.Descriptor, _ error) {
+		locateInLog(key, c.node.Lease.GetLocalRecord(key.Stream), listLocally, func(local *record.Descriptor, _ error) {
 			if local != nil && hasReplica(local.Replicas, from.Node) {
 				reply.Listed = append(reply.Listed, auditedCopy{key, local.Start, local.End})
 			}

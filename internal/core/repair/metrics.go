@@ -37,32 +37,32 @@ func (s *Service) exportMetrics() {
 		s.env.Metrics.Add(counter, 0)
 	}
 	s.env.Metrics.Set(scrubProgressGauge, 0)
-	s.exportBacklog()
+	s.counter.exportBacklog()
 }
 
 // exportBacklog exports NaN in place of a 0 that may be false, so that a sum over nodes is NaN too.
-func (s *Service) exportBacklog() {
-	own, uncountedCount := s.describeBacklog(), 0
+func (b *backlogCounter) exportBacklog() {
+	own, uncountedCount := b.describeBacklog(), 0
 	for _, counted := range own.Shards {
-		if !counted.IsComplete && s.findShardCoordinator(counted.Index) == s.env.Self { // A former coordinator may still have tasks.
+		if !counted.IsComplete && b.monitor.findShardCoordinator(counted.Index) == b.env.Self { // A former coordinator may still have tasks.
 			uncountedCount++
 		}
 	}
 	isComplete := uncountedCount+own.UninspectedStreams+own.DamagedCopies == 0
-	for _, condition := range s.conditions {
+	for _, condition := range b.monitor.conditions {
 		isComplete = isComplete && condition.presence != nodeUnreachable // Its shards have no other coordinator yet.
 	}
 	export := func(gauge *env.Metric, count int64) {
 		if count == protocol.UnknownCount {
-			s.env.Metrics.Set(gauge, math.NaN())
+			b.env.Metrics.Set(gauge, math.NaN())
 		} else {
-			s.env.Metrics.Set(gauge, float64(count))
+			b.env.Metrics.Set(gauge, float64(count))
 		}
 	}
-	total := s.convertToStatus(own.Backlog, isComplete)
+	total := b.convertToStatus(own.Backlog, isComplete)
 	export(underReplicatedGauge, total.UnderReplicatedSegments)
 	export(laggingGauge, total.LaggingSegments)
 	export(archiveSegmentsGauge, total.UnarchivedSegments)
 	export(archiveBytesGauge, total.UnarchivedBytes)
-	s.env.Metrics.Set(uncountedShardsGauge, float64(uncountedCount))
+	b.env.Metrics.Set(uncountedShardsGauge, float64(uncountedCount))
 }

@@ -1,47 +1,58 @@
 package repair
 
 import (
+	"errors"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/protocol"
 )
 
 // archiveSweepName is no valid stream name. Its coordinator is the node that sweeps the archive.
 const archiveSweepName = "/archive"
 
-func (s *Service) uploadSegment(stream string, sealed record.Descriptor, done func(error)) {
-	s.node.Archive.Upload(stream, sealed, func(err error) {
+// archiver uploads, looks up and deletes objects through this node's archive endpoint.
+type archiver struct {
+	*nodeContext
+	monitor *conditionMonitor
+	policy  *archivePolicy
+}
+
+func (a *archiver) uploadSegment(stream string, sealed record.Descriptor, done func(error)) {
+	a.node.Archive.Upload(stream, sealed, func(err error) {
 		if err == nil {
-			s.env.Metrics.Add(archivedBytesCounter, int(sealed.End-sealed.Start))
+			a.env.Metrics.Add(archivedBytesCounter, int(sealed.End-sealed.Start))
 		} else {
-			s.env.Metrics.Add(archiveFailuresCounter, 1)
-			s.env.Logger.Warn("archive upload failed", "stream", stream, "error", err)
+			a.env.Metrics.Add(archiveFailuresCounter, 1)
+			a.env.Logger.Warn("archive upload failed", "stream", stream, "error", err)
 		}
 		// A purge may have preceded the object. An upload that reports an error may have stored it too.
-		s.deleteObjectIfTrimmed(stream, sealed, func(bool) {})
+		a.deleteObjectIfTrimmed(stream, sealed, func(bool) {})
 		done(err)
 	})
 }
 
 // restoreMissingObject uploads an archived segment again if the store has lost its object. The name and the
 // bytes are the same, so the descriptor does not change. Only a missing object costs a quorum read.
-func (s *Service) restoreMissingObject(key record.SegmentKey, listed auditedCopy, _ float64, done func()) {
+func (a *archiver) restoreMissingObject(key record.SegmentKey, listed auditedCopy, _ float64, done func()) {
 	if listed.End == 0 {
 		done()
 		return
 	}
-	s.node.Archive.HasObject(key.Stream, record.Descriptor{ID: key.ID, Start: listed.Start, End: listed.End}, func(exists bool, err error) {
+	a.node.Archive.HasObject(key.Stream, record.Descriptor{ID: key.ID, Start: listed.Start, End: listed.End}, func(exists bool, err error) {
 		if exists || err != nil {
 			done()
 			return
 		}
-		s.locateSegment(key, func(current *record.Descriptor, err error) {
-			if err != nil || current == nil || !s.isInOwnArchive(*current) || !s.getPolicy().HasArchive {
+		a.locateSegment(key, func(current *record.Descriptor, err error) {
+			if err != nil || current == nil || !a.policy.isInOwnArchive(*current) || !a.policy.getPolicy().HasArchive {
 				done()
 				return
 			}
-			s.env.Logger.Warn("the archive has lost an object, which is uploaded again", "segment", key)
-			s.uploadSegment(key.Stream, *current, func(error) { done() })
+			a.env.Logger.Warn("the archive has lost an object, which is uploaded again", "segment", key)
+			a.uploadSegment(key.Stream, *current, func(error) { done() })
 		})
 	})
 }
@@ -49,22 +60,22 @@ func (s *Service) restoreMissingObject(key record.SegmentKey, listed auditedCopy
 // sweepArchive deletes the objects whose upload completed after the purge of their segment, and
 // whose uploader failed to delete them. It visits the streams that follow previous, and then starts again.
 // Trimming removes a prefix of a stream, so one request for its first object suffices.
-func (s *Service) sweepArchive(previous string) {
-	continueAfter := func(delay time.Duration, stream string) { s.env.AfterFunc(delay, func() { s.sweepArchive(stream) }) }
-	if s.FindCoordinator(archiveSweepName) != s.env.Self {
-		continueAfter(s.options.SweepInterval, previous)
+func (a *archiver) sweepArchive(previous string) {
+	continueAfter := func(delay time.Duration, stream string) { a.env.AfterFunc(delay, func() { a.sweepArchive(stream) }) }
+	if a.monitor.findCoordinator(archiveSweepName) != a.env.Self {
+		continueAfter(a.options.SweepInterval, previous)
 		return
 	}
-	s.node.Archive.FindNextStream(previous, func(stream string, first record.Descriptor, err error) {
+	a.node.Archive.FindNextStream(previous, func(stream string, first record.Descriptor, err error) {
 		switch {
 		case err != nil:
-			s.env.Metrics.Add(archiveFailuresCounter, 1)
-			s.env.Logger.Warn("listing the archive failed", "error", err)
-			continueAfter(s.options.SweepInterval, previous)
+			a.env.Metrics.Add(archiveFailuresCounter, 1)
+			a.env.Logger.Warn("listing the archive failed", "error", err)
+			continueAfter(a.options.SweepInterval, previous)
 		case stream == "":
-			continueAfter(s.options.SweepInterval, "")
+			continueAfter(a.options.SweepInterval, "")
 		default:
-			s.deleteObjectIfTrimmed(stream, first, func(isDeleted bool) {
+			a.deleteObjectIfTrimmed(stream, first, func(isDeleted bool) {
 				if !isDeleted {
 					previous = stream
 				}
@@ -74,12 +85,48 @@ func (s *Service) sweepArchive(previous string) {
 	})
 }
 
-func (s *Service) deleteObjectIfTrimmed(stream string, sealed record.Descriptor, done func(isDeleted bool)) {
-	s.readChosenRecord(stream, func(chosen record.Record, err error) {
+func (a *archiver) deleteObjectIfTrimmed(stream string, sealed record.Descriptor, done func(isDeleted bool)) {
+	a.readChosenRecord(stream, func(chosen record.Record, err error) {
 		if err != nil || sealed.End > chosen.StartOffset { // S7: a chosen record has trimmed the object.
 			done(false)
 			return
 		}
-		s.deleteObject(stream, sealed, func(err error) { done(err == nil) })
+		a.deleteObject(stream, sealed, func(err error) { done(err == nil) })
+	})
+}
+
+// deleteObject ignores trimmed.Archived, because an upload precedes the version that records it.
+func (a *archiver) deleteObject(stream string, trimmed record.Descriptor, done func(error)) {
+	if a.node.Archive == nil {
+		done(nil)
+		return
+	}
+	if !a.policy.getPolicy().HasArchive { // This node's prefix may be that of another cluster.
+		done(errArchiveNotAgreed)
+		return
+	}
+	a.node.Archive.Delete(stream, trimmed, func(err error) {
+		if err != nil {
+			a.env.Metrics.Add(archiveFailuresCounter, 1)
+			a.env.Logger.Warn("deleting an archive object failed", "stream", stream, "error", err)
+		}
+		done(err)
+	})
+}
+
+// serveObjectLookup reads the last chunk of the object.
+func (a *archiver) serveObjectLookup(_ env.Sender, request *objectRequest, respond func(*objectReply)) {
+	if a.node.Archive == nil || request.ArchiveID != a.policy.archiveID {
+		respond(&objectReply{})
+		return
+	}
+	sealed := request.Segment
+	a.node.Archive.Read(read.SegmentRange{Stream: request.Stream, Segment: sealed, From: sealed.End - 1, End: sealed.End}, 1, func(_ []protocol.Chunk, err error) {
+		isFound := err == nil || errors.Is(err, ErrColdObject)
+		if !isFound {
+			a.env.Metrics.Add(archiveFailuresCounter, 1)
+			a.env.Logger.Warn("the archive does not return a segment, which may be in another store", "stream", request.Stream, "error", err)
+		}
+		respond(&objectReply{isFound})
 	})
 }

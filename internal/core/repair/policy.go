@@ -12,96 +12,99 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
-// unanimousArchiveKey holds Service.unanimousArchiveID, so that a restart during an outage keeps it.
+// unanimousArchiveKey holds archivePolicy.unanimousArchiveID, so that a restart during an outage keeps it.
 const unanimousArchiveKey = "unanimous-archive.v1"
 
 var errArchiveNotAgreed = errors.New("the archive settings of other nodes differ or are unknown")
 
-func (s *Service) loadPolicy() {
-	if s.node.Archive != nil {
-		s.archiveID = s.computeArchiveID(s.options.ArchiveEndpoint)
-	}
-	s.refreshArchiveIDs()
-	s.unanimousArchiveID = loadLocalValue[uint64](s.node.Registers, unanimousArchiveKey)
-	s.node.Settings.OnPolicyChange(s.handlePolicyChange)
+// archivePolicy is this node's view of the deletion policy and the archive on which the nodes agree.
+type archivePolicy struct {
+	*nodeContext
+	coordinator *coordinator
+
+	// archiveID is that of the node's archive, or 0. unanimousArchiveID equals it once every node has
+	// reported that this archive may replace all local copies.
+	archiveID, unanimousArchiveID uint64
+	// archiveIDs has the archiveID of each reachable node with the same ArchiveLocation, and usedArchiveIDs its sorted, distinct values.
+	archiveIDs     map[topology.NodeID]uint64
+	usedArchiveIDs []uint64
 }
 
-func (s *Service) computeArchiveID(endpoint string) uint64 {
-	digest := sha256.Sum256([]byte(endpoint + s.options.ArchiveLocation))
+func (p *archivePolicy) loadPolicy() {
+	if p.node.Archive != nil {
+		p.archiveID = p.computeArchiveID(p.options.ArchiveEndpoint)
+	}
+	p.refreshArchiveIDs()
+	p.unanimousArchiveID = loadLocalValue[uint64](p.node.Registers, unanimousArchiveKey)
+	p.node.Settings.OnPolicyChange(p.coordinator.handlePolicyChange)
+}
+
+func (p *archivePolicy) computeArchiveID(endpoint string) uint64 {
+	digest := sha256.Sum256([]byte(endpoint + p.options.ArchiveLocation))
 	return max(binary.BigEndian.Uint64(digest[:]), 1)
 }
 
-func (s *Service) refreshArchiveIDs() {
-	if s.node.Archive == nil {
+func (p *archivePolicy) refreshArchiveIDs() {
+	if p.node.Archive == nil {
 		return
 	}
-	previous := s.usedArchiveIDs
-	s.archiveIDs = map[topology.NodeID]uint64{s.env.Self: s.archiveID}
-	for _, node := range s.env.Topology.Map().Nodes {
-		if endpoint, found := s.node.Settings.FindArchiveEndpoint(node.ID); found {
-			s.archiveIDs[node.ID] = s.computeArchiveID(endpoint)
+	previous := p.usedArchiveIDs
+	p.archiveIDs = map[topology.NodeID]uint64{p.env.Self: p.archiveID}
+	for _, node := range p.env.Topology.Map().Nodes {
+		if endpoint, found := p.node.Settings.FindArchiveEndpoint(node.ID); found {
+			p.archiveIDs[node.ID] = p.computeArchiveID(endpoint)
 		}
 	}
-	s.usedArchiveIDs = slices.Compact(slices.Sorted(maps.Values(s.archiveIDs)))
-	if !slices.Equal(s.usedArchiveIDs, previous) {
-		s.handlePolicyChange()
+	p.usedArchiveIDs = slices.Compact(slices.Sorted(maps.Values(p.archiveIDs)))
+	if !slices.Equal(p.usedArchiveIDs, previous) {
+		p.coordinator.handlePolicyChange()
 	}
 }
 
 // getPolicy keeps local copies while any node, even a stopped one, may be unable to read the archive.
-func (s *Service) getPolicy() settings.DeletionPolicy {
-	policy := s.node.Settings.GetAgreedPolicy()
-	policy.ArchiveSurvivesSiteLoss = policy.ArchiveSurvivesSiteLoss && s.unanimousArchiveID == s.archiveID
+func (p *archivePolicy) getPolicy() settings.DeletionPolicy {
+	policy := p.node.Settings.GetAgreedPolicy()
+	policy.ArchiveSurvivesSiteLoss = policy.ArchiveSurvivesSiteLoss && p.unanimousArchiveID == p.archiveID
 	return policy
 }
 
-func (s *Service) refreshUnanimousArchive() {
-	known, isComplete := s.node.Settings.GetKnownPolicy()
+func (p *archivePolicy) refreshUnanimousArchive() {
+	known, isComplete := p.node.Settings.GetKnownPolicy()
 	var next uint64
-	if known.ArchiveSurvivesSiteLoss && (isComplete || s.unanimousArchiveID == s.archiveID) {
-		next = s.archiveID
+	if known.ArchiveSurvivesSiteLoss && (isComplete || p.unanimousArchiveID == p.archiveID) {
+		next = p.archiveID
 	}
-	if next != s.unanimousArchiveID {
-		s.unanimousArchiveID = next
-		saveLocalValue(s.node.Registers, unanimousArchiveKey, next, func() {})
-		s.handlePolicyChange()
-	}
-}
-
-// handlePolicyChange finds the expiries and uploads that the previous policy did not have.
-func (s *Service) handlePolicyChange() {
-	if s.getPolicy() == (settings.DeletionPolicy{}) {
-		return
-	}
-	for shardIndex := range s.shards {
-		s.shards[shardIndex].dueAt = s.env.Now()
+	if next != p.unanimousArchiveID {
+		p.unanimousArchiveID = next
+		saveLocalValue(p.node.Registers, unanimousArchiveKey, next, func() {})
+		p.coordinator.handlePolicyChange()
 	}
 }
 
 // isInOwnArchive reports that the object of a segment was found through the endpoint of every reachable node.
-func (s *Service) isInOwnArchive(sealed record.Descriptor) bool {
+func (p *archivePolicy) isInOwnArchive(sealed record.Descriptor) bool {
 	isUnchecked := func(archiveID uint64) bool { return !slices.Contains(sealed.ArchiveIDs, archiveID) }
-	return sealed.Archived && s.node.Archive != nil && !slices.ContainsFunc(s.usedArchiveIDs, isUnchecked)
+	return sealed.Archived && p.node.Archive != nil && !slices.ContainsFunc(p.usedArchiveIDs, isUnchecked)
 }
 
 // mayBeInOwnArchive needs only this node's endpoint, or a segment of an earlier release, which names no store.
-func (s *Service) mayBeInOwnArchive(sealed record.Descriptor) bool {
-	return sealed.Archived && s.node.Archive != nil && (len(sealed.ArchiveIDs) == 0 || slices.Contains(sealed.ArchiveIDs, s.archiveID))
+func (p *archivePolicy) mayBeInOwnArchive(sealed record.Descriptor) bool {
+	return sealed.Archived && p.node.Archive != nil && (len(sealed.ArchiveIDs) == 0 || slices.Contains(sealed.ArchiveIDs, p.archiveID))
 }
 
 // needsArchival includes an archived segment whose last replicas may go, since that takes a new verification.
-func (s *Service) needsArchival(sealed record.Descriptor) bool {
-	return s.node.Archive != nil && (!s.isInOwnArchive(sealed) || s.getPolicy().ArchiveSurvivesSiteLoss && !isOnlyInArchive(sealed))
+func (p *archivePolicy) needsArchival(sealed record.Descriptor) bool {
+	return p.node.Archive != nil && (!p.isInOwnArchive(sealed) || p.getPolicy().ArchiveSurvivesSiteLoss && !isOnlyInArchive(sealed))
 }
 
 // countRequiredCopies returns 0 only once markArchived has dropped all replicas.
-func (s *Service) countRequiredCopies(sealed record.Descriptor) int {
+func (p *archivePolicy) countRequiredCopies(sealed record.Descriptor) int {
 	switch {
 	case isOnlyInArchive(sealed):
 		return 0
-	case !s.mayBeInOwnArchive(sealed):
+	case !p.mayBeInOwnArchive(sealed):
 		return record.ReplicaCount
-	case s.isInOwnArchive(sealed) && s.getPolicy().HasArchive && !s.needsArchival(sealed):
+	case p.isInOwnArchive(sealed) && p.getPolicy().HasArchive && !p.needsArchival(sealed):
 		return record.WriteQuorum
 	default:
 		return max(record.WriteQuorum, len(sealed.Replicas))

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -63,17 +62,17 @@ func (r *salvageReply) checkRange(request *salvageRequest) error {
 }
 
 // serveSalvage runs on every node, because no member tells a lost node of its declaration.
-func (s *Service) serveSalvage(_ env.Sender, request *salvageRequest, respond func(*salvageReply)) {
+func (r *replicaServer) serveSalvage(_ env.Sender, request *salvageRequest, respond func(*salvageReply)) {
 	if request.From >= request.End {
 		respond(&salvageReply{})
 		return
 	}
-	s.node.Chunks.Read(request.Key, request.From, request.End, batchBytes, func(chunks []protocol.Chunk, _ error) { respond(&salvageReply{chunks}) })
+	r.node.Chunks.Read(request.Key, request.From, request.End, batchBytes, func(chunks []protocol.Chunk, _ error) { respond(&salvageReply{chunks}) })
 }
 
 // salvageChunks has the callbacks of read.Service.FetchChunks.
-func (s *Service) salvageChunks(node topology.NodeID, request *salvageRequest, onPiece func([]protocol.Chunk, func()), done func(error)) {
-	env.Call(s.env.Router, node, request, salvageTimeout, func(_ env.Sender, reply *salvageReply, err error) {
+func (r *replicaServer) salvageChunks(node topology.NodeID, request *salvageRequest, onPiece func([]protocol.Chunk, func()), done func(error)) {
+	env.Call(r.env.Router, node, request, salvageTimeout, func(_ env.Sender, reply *salvageReply, err error) {
 		if err == nil {
 			err = reply.checkRange(request)
 		}
@@ -82,54 +81,4 @@ func (s *Service) salvageChunks(node topology.NodeID, request *salvageRequest, o
 		}
 		done(err)
 	})
-}
-
-// lostNodeProbe is what a coordinator knows about a lost node whose data is not repaired.
-type lostNodeProbe struct {
-	isRunning bool
-	// boot answered the latest probe, or is 0.
-	boot topology.BootID
-}
-
-// probeLostNodes contacts no lost node until a scan finds an unrecoverable segment.
-func (s *Service) probeLostNodes() {
-	hasUnrecoverable := slices.ContainsFunc(s.shards, shardState.hasUnrecoverableSegment)
-	for _, node := range s.env.Topology.Map().Nodes {
-		switch probe := s.lostNodeProbes[node.ID]; {
-		case !node.IsUnrepaired():
-			delete(s.lostNodeProbes, node.ID)
-		case !probe.isRunning && (hasUnrecoverable || probe.boot != 0):
-			s.probeLostNode(node.ID, probe.boot)
-		}
-	}
-}
-
-func (s *Service) probeLostNode(node topology.NodeID, previousBoot topology.BootID) {
-	s.lostNodeProbes[node] = lostNodeProbe{isRunning: true, boot: previousBoot}
-	timeout := queryTimeout
-	if previousBoot != 0 { // The reply waits behind salvaged chunks.
-		timeout = salvageTimeout
-	}
-	env.Call(s.env.Router, node, &salvageRequest{}, timeout, func(from env.Sender, _ *salvageReply, _ error) {
-		s.lostNodeProbes[node] = lostNodeProbe{boot: from.Boot}
-		if from.Boot == 0 || from.Boot == previousBoot {
-			return
-		}
-		s.env.Logger.Warn("a node that was declared lost is running; repair reads the segments without a complete copy from it", "lost_node", node)
-		for shardIndex := range s.shards {
-			if shard := &s.shards[shardIndex]; shard.hasUnrecoverableSegment() || shard.running != nil {
-				shard.invalidate()
-			}
-		}
-	})
-}
-
-// listSalvageSources returns the lost replicas that answer probes, if the segment has no complete copy.
-func (s *Service) listSalvageSources(audited auditedSegment) (nodes []topology.NodeID) {
-	for _, replica := range audited.Replicas {
-		if audited.lacksCompleteCopy() && s.lostNodeProbes[replica.Node].boot != 0 {
-			nodes = append(nodes, replica.Node)
-		}
-	}
-	return nodes
 }

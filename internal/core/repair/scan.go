@@ -22,7 +22,7 @@ const (
 // shardScan is one pass over the local registers of a shard, after they were merged with those of a
 // majority. It reads no quorum, and asks only the replicas that may lack their copy.
 type shardScan struct {
-	*Service
+	*coordinator
 	shard      *shardState
 	shardIndex int
 	// conditions are those at the start of the scan.
@@ -43,44 +43,44 @@ type shardScan struct {
 	rescanAt time.Duration
 }
 
-func (s *Service) startScan(shardIndex int) {
-	s.env.Metrics.Add(scansCounter, 1)
-	shard := &s.shards[shardIndex]
+func (c *coordinator) startScan(shardIndex int) {
+	c.env.Metrics.Add(scansCounter, 1)
+	shard := &c.shards[shardIndex]
 	scan := &shardScan{
-		Service: s, shard: shard, shardIndex: shardIndex, conditions: s.conditions, isFullAudit: s.env.Now() >= shard.fullAuditAt,
-		startedAt: s.env.Now(), pendingCount: 1, byNode: map[topology.NodeID]nodeBacklog{},
+		coordinator: c, shard: shard, shardIndex: shardIndex, conditions: c.monitor.conditions, isFullAudit: c.env.Now() >= shard.fullAuditAt,
+		startedAt: c.env.Now(), pendingCount: 1, byNode: map[topology.NodeID]nodeBacklog{},
 	}
 	shard.running, shard.outdatedAt, shard.dueAt, shard.hasProgress, shard.hasNewStall = scan, never, never, false, false
-	scan.cancelSync = s.node.Lease.SyncShard(shardIndex, func() {
-		s.readRetentionTime(func(now time.Time, err error) {
+	scan.cancelSync = c.node.Lease.SyncShard(shardIndex, func() {
+		c.readRetentionTime(func(now time.Time, err error) {
 			scan.now, scan.needsRetry, scan.isSynced = now, err != nil, true
-			s.scans = append(s.scans, scan)
-			if len(s.scans) == 1 {
-				s.env.AfterFunc(scanPageDelay, s.continueScans)
+			c.scans = append(c.scans, scan)
+			if len(c.scans) == 1 {
+				c.env.AfterFunc(scanPageDelay, c.continueScans)
 			}
 		})
 	})
 }
 
-// continueScans lists one page. It repeats while s.scans is not empty.
-func (s *Service) continueScans() {
-	scan := s.scans[0]
+// continueScans lists one page. It repeats while scans is not empty.
+func (c *coordinator) continueScans() {
+	scan := c.scans[0]
 	finishPage := func(registerCount int) {
 		if scan.shard.running != scan || scan.cursor == "" && scan.pageCount > 0 {
-			s.scans = slices.Delete(s.scans, 0, 1)
+			c.scans = slices.Delete(c.scans, 0, 1)
 			scan.completeStep()
 		}
-		if len(s.scans) > 0 {
-			s.env.AfterFunc(scanPageDelay*time.Duration(registerCount)/scanPageSize, s.continueScans)
+		if len(c.scans) > 0 {
+			c.env.AfterFunc(scanPageDelay*time.Duration(registerCount)/scanPageSize, c.continueScans)
 		}
 	}
 	switch {
 	case scan.shard.running != scan:
 		finishPage(0)
-	case s.scanAuditCount >= maxScanAudits:
+	case c.scanAuditCount >= maxScanAudits:
 		finishPage(scanPageSize)
 	default:
-		s.node.Lease.ListLocalRegisters(scan.shardIndex, scan.cursor, scanPageSize, func(page []lease.StoredRegister, next lease.Cursor, err error) {
+		c.node.Lease.ListLocalRegisters(scan.shardIndex, scan.cursor, scanPageSize, func(page []lease.StoredRegister, next lease.Cursor, err error) {
 			if err != nil || scan.shard.running != scan { // After a permanent error, this node stops coordinating.
 				finishPage(scanPageSize)
 				return
@@ -128,7 +128,7 @@ func (scan *shardScan) scanStream(stream string, registers []lease.StoredRegiste
 				scan.delegateStream(streamReport{Stream: stream, From: sealed.Start, NeedsQuorum: true})
 			}
 			if sealed.Start <= latest.StartOffset {
-				if remaining, expires := scan.getPolicy().Retention.GetTimeToLive(*sealed, latest.SealedEnd, scan.now); expires {
+				if remaining, expires := scan.policy.getPolicy().Retention.GetTimeToLive(*sealed, latest.SealedEnd, scan.now); expires {
 					scan.scheduleExpiry(stream, remaining)
 				}
 			}
@@ -179,7 +179,7 @@ func (scan *shardScan) scanSegment(stream string, sealed record.Descriptor, hasR
 	scan.scanAuditCount++
 	_, isStalled := scan.shard.stalledRepairs[record.SegmentKey{Stream: stream, ID: sealed.ID}]
 	skipsAudit := func(node topology.NodeID) bool { return !scan.isFullAudit && !isStalled && isTrusted(node) }
-	scan.auditReplicas(stream, sealed, skipsAudit, func(audited auditedSegment) {
+	scan.auditor.auditReplicas(stream, sealed, skipsAudit, func(audited auditedSegment) {
 		// The next scan would not ask a trusted node again, so a task has to follow its copy.
 		isUnexpected := slices.ContainsFunc(sealed.Replicas, func(replica record.Replica) bool {
 			return audited.getState(replica.Node) == copyDamaged && isTrusted(replica.Node)
@@ -191,7 +191,7 @@ func (scan *shardScan) scanSegment(stream string, sealed record.Descriptor, hasR
 }
 
 func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
-	missingCount := scan.countRequiredCopies(audited.Descriptor) - audited.countCompleteCopies()
+	missingCount := scan.policy.countRequiredCopies(audited.Descriptor) - audited.countCompleteCopies()
 	isAtRisk, isCopyExpected := missingCount > 1, audited.IsAudited || audited.Archived && missingCount > 0
 	for _, replica := range audited.Replicas {
 		if isAtRisk {
@@ -211,7 +211,7 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 	}
 	work := scan.planWork(audited)
 	isLeaving := slices.ContainsFunc(audited.Replicas, scan.isInactive)
-	isInOtherStore := work.needsArchival && audited.Archived && !scan.isInOwnArchive(audited.Descriptor)
+	isInOtherStore := work.needsArchival && audited.Archived && !scan.policy.isInOwnArchive(audited.Descriptor)
 	switch isCounted := work.backlog.UnderReplicatedSegments > 0 || isInOtherStore; {
 	case work.isEmpty() && !needsTask:
 	case needsTask || !isCounted && !isLeaving && scan.isRecent(audited.Descriptor):

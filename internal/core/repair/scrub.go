@@ -16,9 +16,16 @@ const scrubBatchBytes = 1 << 20
 // busyScrubFactor slows the scrubber of a busy disk. By default it then reads one batch in 8 s.
 const busyScrubFactor = 64
 
+// scrubber reads the copies of this node to find corruption.
+type scrubber struct {
+	*nodeContext
+	inventory *inventory
+	reporter  *reporter
+}
+
 // scrubOpenCopies reads copies, and then those that are open after an audit delay, and so on. An open
 // segment may have only two copies, and no sweep visits it.
-func (s *Service) scrubOpenCopies(copies []segment.OpenCopy) {
+func (s *scrubber) scrubOpenCopies(copies []segment.OpenCopy) {
 	isClosed := func(open segment.OpenCopy) bool { return s.node.Replica.GetRenewalAge(open.Key) == math.MaxInt64 }
 	for len(copies) > 0 && isClosed(copies[0]) {
 		copies = copies[1:]
@@ -31,15 +38,15 @@ func (s *Service) scrubOpenCopies(copies []segment.OpenCopy) {
 	s.scrubRange(open.Key, open.Start, open.End, func(intactEnd protocol.Offset, _ error) {
 		if intactEnd < open.End && !isClosed(open) {
 			s.env.Metrics.Add(scrubErrorsCounter, 1)
-			s.markDamaged(open.Key)
-			s.reportDamagedCopy(open.Key)
+			s.inventory.markDamaged(open.Key)
+			s.inventory.reportDamagedCopy(open.Key)
 		}
 		s.env.AfterFunc(sweepDelay, func() { s.env.RunAfterYielding(func() { s.scrubOpenCopies(copies[1:]) }) })
 	})
 }
 
 // scrubSegment reads a quorum only if the copy is not known to be listed, or fails a read: by then it may be obsolete.
-func (s *Service) scrubSegment(key record.SegmentKey, listed auditedCopy, progress float64, done func()) {
+func (s *scrubber) scrubSegment(key record.SegmentKey, listed auditedCopy, progress float64, done func()) {
 	finish := func() {
 		s.env.Metrics.Set(scrubProgressGauge, progress)
 		done()
@@ -53,7 +60,7 @@ func (s *Service) scrubSegment(key record.SegmentKey, listed auditedCopy, progre
 	})
 }
 
-func (s *Service) scrubChosenRange(key record.SegmentKey, from protocol.Offset, done func()) {
+func (s *scrubber) scrubChosenRange(key record.SegmentKey, from protocol.Offset, done func()) {
 	s.locateSegment(key, func(current *record.Descriptor, err error) {
 		if err != nil || current == nil || !hasReplica(current.Replicas, s.env.Self) {
 			done()
@@ -62,10 +69,10 @@ func (s *Service) scrubChosenRange(key record.SegmentKey, from protocol.Offset, 
 		s.scrubRange(key, max(from, current.Start), current.End, func(_ protocol.Offset, err error) {
 			if err != nil && !errors.Is(err, env.ErrNotStored) { // A short copy may have lagged or just been trimmed, and an audit shows it.
 				s.env.Metrics.Add(scrubErrorsCounter, 1)
-				s.markDamaged(key)
+				s.inventory.markDamaged(key)
 			}
 			if err != nil {
-				s.reportDamage(key.Stream, *current)
+				s.reporter.reportDamage(key.Stream, *current)
 			}
 			done()
 		})
@@ -73,7 +80,7 @@ func (s *Service) scrubChosenRange(key record.SegmentKey, from protocol.Offset, 
 }
 
 // scrubRange reads [from, end) of a copy, and passes the end of its readable prefix to done.
-func (s *Service) scrubRange(key record.SegmentKey, from, end protocol.Offset, done func(intactEnd protocol.Offset, err error)) {
+func (s *scrubber) scrubRange(key record.SegmentKey, from, end protocol.Offset, done func(intactEnd protocol.Offset, err error)) {
 	if from >= end {
 		done(from, nil)
 		return

@@ -22,23 +22,6 @@ const (
 // listed is the zero value unless the coordinator has confirmed that a descriptor lists the copy.
 type segmentVisitor func(key record.SegmentKey, listed auditedCopy, progress float64, done func())
 
-func (s *Service) startSweeps() {
-	s.collectionSweep = s.startSweep("sweep.v1", s.options.SweepInterval, func(key record.SegmentKey, listed auditedCopy, _ float64, done func()) {
-		if listed.End == 0 {
-			s.queueCollection(key, maxRetryShift)
-		}
-		done()
-	})
-	if s.options.ScrubBytesPerSecond > 0 {
-		s.startSweep("scrub.v1", s.options.ScrubInterval, s.scrubSegment)
-		s.scrubOpenCopies(nil)
-	}
-	if s.node.Archive != nil {
-		s.env.AfterFunc(s.env.AddJitter(sweepDelayFactor*s.options.AuditDelay), func() { s.sweepArchive("") })
-		s.startSweep("objects.v1", s.options.ScrubInterval, s.restoreMissingObject)
-	}
-}
-
 // sweepCheckpoint is stored, so that a node that restarts often still reaches all its copies.
 type sweepCheckpoint struct {
 	// After is the last key that the current pass has visited.
@@ -50,7 +33,8 @@ type sweepCheckpoint struct {
 
 // sweep visits every local copy, one page of keys at a time, and repeats that within interval.
 type sweep struct {
-	*Service
+	*nodeContext
+	monitor *conditionMonitor
 	sweepCheckpoint
 	storeKey string
 	interval time.Duration
@@ -63,7 +47,7 @@ type sweep struct {
 
 func (s *Service) startSweep(storeKey string, interval time.Duration, visit segmentVisitor) *sweep {
 	checkpoint := loadLocalValue[sweepCheckpoint](s.node.Registers, storeKey)
-	started := &sweep{s, checkpoint, storeKey, interval, visit, checkpoint.VisitedCount > 0, nil}
+	started := &sweep{s.nodeContext, &s.monitor, checkpoint, storeKey, interval, visit, checkpoint.VisitedCount > 0, nil}
 	started.startPass()
 	return started
 }

@@ -2,10 +2,8 @@ package repair
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
@@ -27,49 +25,6 @@ const (
 func getCopyWeight(sealed record.Descriptor) int {
 	length := int(sealed.End - sealed.Start)
 	return max((length/stripeBytes*batchBytes+min(length%stripeBytes, batchBytes))/minBatchCost, minCopyWeight)
-}
-
-// requestTransfer repeats request until node reports its result, each time with the priority that its job has reached.
-func (s *Service) requestTransfer(node topology.NodeID, request *transferRequest, done func(error)) {
-	env.Call(s.env.Router, node, request, callTimeout, func(_ env.Sender, reply *transferReply, err error) {
-		switch {
-		case err != nil:
-			done(fmt.Errorf("transfer on node %s: %w", node, err))
-		case reply.Status == transferPending:
-			repeated := *request
-			if !request.IsUpload {
-				repeated.Priority = min(request.Priority, s.repairs.getPriority(record.SegmentKey{Stream: request.Stream, ID: request.Segment.ID}))
-			}
-			s.requestTransfer(node, &repeated, done)
-		case reply.Status == transferVerified:
-			done(nil)
-		case reply.Status == transferStalled:
-			done(fmt.Errorf("transfer on node %s: %w", node, errNoSource))
-		default:
-			done(fmt.Errorf("transfer on node %s failed: is_upload=%t", node, request.IsUpload))
-		}
-	})
-}
-
-func (s *Service) serveTransfer(_ env.Sender, request *transferRequest, respond func(*transferReply)) {
-	key := record.SegmentKey{Stream: request.Stream, ID: request.Segment.ID}
-	priority := clampPriority(request.Priority)
-	switch {
-	case s.node.Chunks.GetHealth().IsStalled:
-		respond(&transferReply{transferFailed})
-	case request.IsUpload && s.getPolicy().HasArchive && request.ArchiveID == s.archiveID:
-		s.uploads.joinTransfer(key, priority, 1, respond, func(done func(error)) { s.uploadSegment(request.Stream, request.Segment, done) })
-	case !request.IsUpload && priority > priorityOneRegion && s.node.Replica.GetRenewalAge(key) < pollInterval && !s.copies.hasJob(key):
-		// The segment's writer still feeds this trailing copy.
-		s.env.AfterFunc(pollInterval, func() { respond(&transferReply{transferPending}) })
-	case !request.IsUpload && !s.collecting[key]:
-		if s.copies.hasJob(key) && priority < s.copies.getPriority(key) {
-			s.throttle.raisePriority(key, priority)
-		}
-		s.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) { s.copySegment(key, request, done) })
-	default:
-		respond(&transferReply{transferFailed})
-	}
 }
 
 // transferSet runs the copies or the uploads of a node, and answers the requests that await them.

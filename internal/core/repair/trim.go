@@ -31,12 +31,12 @@ func (i *inspection) enforceRetention(done func(error)) {
 }
 
 // readRetentionTime passes a lower bound of the calendar time to done, or the zero time if no segment expires by age.
-func (s *Service) readRetentionTime(done func(time.Time, error)) {
-	if s.getPolicy().Retention.MaxAge == 0 {
+func (c *coordinator) readRetentionTime(done func(time.Time, error)) {
+	if c.policy.getPolicy().Retention.MaxAge == 0 {
 		done(time.Time{}, nil)
 		return
 	}
-	s.node.Clock.ReadBounds(func(bounds clock.Bounds, err error) {
+	c.node.Clock.ReadBounds(func(bounds clock.Bounds, err error) {
 		done(bounds.Earliest, err) // S7: several sites support the current time.
 	})
 }
@@ -44,7 +44,7 @@ func (s *Service) readRetentionTime(done func(time.Time, error)) {
 // findRetentionStart returns the end of the expired segments that follow start, and schedules an
 // inspection for the next expiry.
 func (i *inspection) findRetentionStart(start protocol.Offset, done func(protocol.Offset, error)) {
-	if !i.getPolicy().Retention.CanExpire(start, i.latest.SealedEnd) && start >= i.copiedEnd {
+	if !i.policy.getPolicy().Retention.CanExpire(start, i.latest.SealedEnd) && start >= i.copiedEnd {
 		done(start, nil)
 		return
 	}
@@ -61,7 +61,7 @@ func (i *inspection) skipExpiredPage(start protocol.Offset, now time.Time, done 
 			return
 		}
 		for _, sealed := range page {
-			remaining, expires := i.getPolicy().Retention.GetTimeToLive(sealed, i.latest.SealedEnd, now)
+			remaining, expires := i.policy.getPolicy().Retention.GetTimeToLive(sealed, i.latest.SealedEnd, now)
 			if expires && remaining == 0 || sealed.End <= i.copiedEnd {
 				start = sealed.End
 				continue
@@ -99,7 +99,7 @@ func (i *inspection) purgeSegments(from, end protocol.Offset, purgeErr error, do
 		}
 		pageEnd := end
 		for _, trimmed := range page {
-			i.notifyDroppedReplicas(i.stream, trimmed, nil)
+			i.jobs.notifyDroppedReplicas(i.stream, trimmed, nil)
 			pageEnd = trimmed.End
 		}
 		i.task.notifiedEnd = max(i.task.notifiedEnd, pageEnd)
@@ -108,14 +108,14 @@ func (i *inspection) purgeSegments(from, end protocol.Offset, purgeErr error, do
 			purgeRest(purgeErr)
 			return
 		}
-		runConcurrently(page, func(trimmed record.Descriptor, done func(error)) { i.deleteObject(i.stream, trimmed, done) },
+		runConcurrently(page, func(trimmed record.Descriptor, done func(error)) { i.archiver.deleteObject(i.stream, trimmed, done) },
 			continueWith(purgeRest, func() { i.node.Lease.TrimDescriptors(i.stream, pageEnd, purgeRest) }))
 	})
 }
 
 // needsPurge reports trimmed bytes whose purge this node has not seen complete.
-func (s *Service) needsPurge(stream string, latest record.Record) bool {
-	return latest.StartOffset > 0 && s.node.Lease.GetLocalTrimOffset(stream) < latest.StartOffset
+func (n *nodeContext) needsPurge(stream string, latest record.Record) bool {
+	return latest.StartOffset > 0 && n.node.Lease.GetLocalTrimOffset(stream) < latest.StartOffset
 }
 
 func (i *inspection) broadcastDeletion() {
@@ -132,23 +132,4 @@ func (i *inspection) broadcastDeletion() {
 
 func selectSegmentsBelow(page []record.Descriptor, end protocol.Offset) []record.Descriptor {
 	return slices.DeleteFunc(slices.Clone(page), func(sealed record.Descriptor) bool { return sealed.End > end })
-}
-
-// deleteObject ignores trimmed.Archived, because an upload precedes the version that records it.
-func (s *Service) deleteObject(stream string, trimmed record.Descriptor, done func(error)) {
-	if s.node.Archive == nil {
-		done(nil)
-		return
-	}
-	if !s.getPolicy().HasArchive { // This node's prefix may be that of another cluster.
-		done(errArchiveNotAgreed)
-		return
-	}
-	s.node.Archive.Delete(stream, trimmed, func(err error) {
-		if err != nil {
-			s.env.Metrics.Add(archiveFailuresCounter, 1)
-			s.env.Logger.Warn("deleting an archive object failed", "stream", stream, "error", err)
-		}
-		done(err)
-	})
 }

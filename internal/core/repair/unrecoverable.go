@@ -29,8 +29,8 @@ func (shard shardState) hasUnrecoverableSegment() bool {
 }
 
 // recordRepairResult has the shard scanned again once the repair of a segment without a complete copy stalls.
-func (s *Service) recordRepairResult(audited auditedSegment, salvageSources []topology.NodeID, isStalled bool) {
-	shard, key := s.getShard(audited.stream), audited.getKey()
+func (c *coordinator) recordRepairResult(audited auditedSegment, salvageSources []topology.NodeID, isStalled bool) {
+	shard, key := c.getShard(audited.stream), audited.getKey()
 	if !isStalled || !audited.lacksCompleteCopy() || !shard.isCoordinated {
 		delete(shard.stalledRepairs, key)
 		return
@@ -42,7 +42,7 @@ func (s *Service) recordRepairResult(audited auditedSegment, salvageSources []to
 	if shard.stalledRepairs == nil {
 		shard.stalledRepairs = map[record.SegmentKey]stalledRepair{}
 	}
-	shard.stalledRepairs[key] = stalledRepair{salvageSources, s.env.Now()}
+	shard.stalledRepairs[key] = stalledRepair{salvageSources, c.env.Now()}
 }
 
 // isUnrecoverable awaits a stalled repair if several damaged copies may complete each other, a lost node answers,
@@ -51,7 +51,7 @@ func (scan *shardScan) isUnrecoverable(audited auditedSegment) bool {
 	if !audited.lacksCompleteCopy() {
 		return false
 	}
-	salvageSources := scan.listSalvageSources(audited)
+	salvageSources := scan.prober.listSalvageSources(audited)
 	stalled, found := scan.shard.stalledRepairs[audited.getKey()]
 	if found {
 		scan.shard.stalledRepairs[audited.getKey()] = stalledRepair{stalled.salvageSources, scan.env.Now()}
@@ -64,4 +64,13 @@ func (scan *shardScan) isUnrecoverable(audited auditedSegment) bool {
 // forgetResolvedStalls drops the segments that the scan found repaired or trimmed.
 func (scan *shardScan) forgetResolvedStalls() {
 	maps.DeleteFunc(scan.shard.stalledRepairs, func(_ record.SegmentKey, stalled stalledRepair) bool { return stalled.seenAt < scan.startedAt })
+}
+
+// invalidateUnrecoverableShards discards the scans whose result a new salvage source may change.
+func (c *coordinator) invalidateUnrecoverableShards() {
+	for shardIndex := range c.shards {
+		if shard := &c.shards[shardIndex]; shard.hasUnrecoverableSegment() || shard.running != nil {
+			shard.invalidate()
+		}
+	}
 }

@@ -15,7 +15,7 @@ var repairMutants = []Mutant{
 	{
 		Name: "S7 drop the last replicas only after a verification", File: "core/repair/archival.go", Test: "core/repair.TestSegmentsOfAnotherStoreAreUploadedBeforeTheirCopiesAreDropped",
 		Original:    "case len(complete) == 0:",
-		Replacement: "case audited.Archived:\nfinish(s.archiveID)\ncase len(complete) == 0:",
+		Replacement: "case audited.Archived:\nfinish(j.policy.archiveID)\ncase len(complete) == 0:",
 	},
 	{
 		Name: "S7 delete a superseded copy only beside two others", File: "core/repair/collect.go", Test: "core/repair.TestDroppedCopyIsListedAgainIfTheOthersAreDamaged",
@@ -28,18 +28,18 @@ var repairMutants = []Mutant{
 		Replacement: "false",
 	},
 	{
-		Name: "S7 scrub open segments", File: "core/repair/sweep.go", Test: "core/repair.TestCorruptionOfAnOpenSegmentIsRepairedWithoutAReader",
-		Original:    "s.scrubOpenCopies(nil)",
+		Name: "S7 scrub open segments", File: "core/repair/service.go", Test: "core/repair.TestCorruptionOfAnOpenSegmentIsRepairedWithoutAReader",
+		Original:    "s.scrubber.scrubOpenCopies(nil)",
 		Replacement: "",
 	},
 	{
 		Name: "S7 discard a scan once an unreachable node has run", File: "core/repair/conditions.go", Test: "core/repair.TestEraseCheckUsesNoScanFromBeforeTheLastRunOfTheNode",
-		Original:    "s.invalidateScansWithoutNode(node.ID)",
+		Original:    "m.coordinator.invalidateScansWithoutNode(node.ID)",
 		Replacement: "",
 	},
 	{
 		Name: "S7 discard a scan after a partition", File: "core/repair/conditions.go", Test: "core/repair.TestCoordinatorThatWasCutOffRepairsTheSegmentsThatItMissed",
-		Original:    "s.invalidateShardsWithLostReports(current)",
+		Original:    "m.coordinator.invalidateShardsWithLostReports(current)",
 		Replacement: "",
 	},
 	{
@@ -48,7 +48,7 @@ var repairMutants = []Mutant{
 		Replacement: "case reply == nil:\nreturn \"\"\ncase false:",
 	},
 	{
-		Name: "D1 known corruption counts", File: "core/repair/inventory.go", Test: "core/repair.TestKnownCorruptionMakesADeclarationNeedTheFlag",
+		Name: "D1 known corruption counts", File: "core/repair/service.go", Test: "core/repair.TestKnownCorruptionMakesADeclarationNeedTheFlag",
 		Original:    "if len(s.inventory.Damaged) > 0 {",
 		Replacement: "if false {",
 	},
@@ -64,8 +64,8 @@ var repairMutants = []Mutant{
 	},
 	{
 		Name: "D2 a reboot needs an audit", File: "core/repair/inventory.go", Test: "core/repair.TestPeersDoNotConfirmARollbackOfTheLastSecond",
-		Original:    "s.inventory.AuditedBaseBoot == s.node.Lease.GetBaseBoot()",
-		Replacement: "s.inventory.AuditedBaseBoot != 0",
+		Original:    "own.AuditedBaseBoot == own.node.Lease.GetBaseBoot()",
+		Replacement: "own.AuditedBaseBoot != 0",
 	},
 	{
 		Name: "D2 an unconfirmed digest stands for no fault", File: "core/repair/backlog.go", Test: "core/repair.TestAuditAwaitsACoordinatorThatHasNotHeardOfAnotherAudit",
@@ -74,7 +74,7 @@ var repairMutants = []Mutant{
 	},
 	{
 		Name: "D2 an audit awaits the catch-up", File: "core/repair/inventory.go", Test: "core/repair.TestAuditDoesNotConfirmADiskBeforeItsRegistersHaveCaughtUp",
-		Original:    "s.node.Lease.GetStatus().IsCaughtUp\n",
+		Original:    "own.node.Lease.GetStatus().IsCaughtUp\n",
 		Replacement: "true\n",
 	},
 	{
@@ -83,12 +83,12 @@ var repairMutants = []Mutant{
 		Replacement: "",
 	},
 	{
-		Name: "D3 salvage only without a complete copy", File: "core/repair/salvage.go", Test: "core/repair.TestSalvageReadsNoSegmentThatHasAnotherSource",
+		Name: "D3 salvage only without a complete copy", File: "core/repair/lost_node_probe.go", Test: "core/repair.TestSalvageReadsNoSegmentThatHasAnotherSource",
 		Original:    "audited.lacksCompleteCopy() && ",
 		Replacement: "",
 	},
 	{
-		Name: "D3 contact no lost node without need", File: "core/repair/salvage.go", Test: "core/repair.TestDeclaredNodeIsNotContactedWhileAnotherCopyIsComplete",
+		Name: "D3 contact no lost node without need", File: "core/repair/lost_node_probe.go", Test: "core/repair.TestDeclaredNodeIsNotContactedWhileAnotherCopyIsComplete",
 		Original:    "hasUnrecoverable || probe.boot != 0",
 		Replacement: "hasUnrecoverable || true",
 	},

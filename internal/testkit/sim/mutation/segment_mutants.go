@@ -194,17 +194,17 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S7 supersede a repair copy before deleting it", File: "core/repair/collect.go", Test: "core/repair.TestDelayedSwapCannotListADeletedCopy",
-		Original:    "s.node.Lease.SwapDescriptor(stream, current, done)",
+		Original:    "c.node.Lease.SwapDescriptor(stream, current, done)",
 		Replacement: "done(nil)",
 	},
 	{
 		Name: "S7 delete no copy in progress", File: "core/repair/collect.go", Test: "core/repair.TestCopyAndDeletionOfOneSegmentExcludeEachOther",
-		Original:    "s.copies.hasJob(key)",
+		Original:    "c.server.copies.hasJob(key)",
 		Replacement: "false",
 	},
 	{
-		Name: "S7 confirm no copy during its deletion", File: "core/repair/transfer.go", Test: "core/repair.TestCopyAndDeletionOfOneSegmentExcludeEachOther",
-		Original:    "!request.IsUpload && !s.collecting[key]",
+		Name: "S7 confirm no copy during its deletion", File: "core/repair/replica_server.go", Test: "core/repair.TestCopyAndDeletionOfOneSegmentExcludeEachOther",
+		Original:    "!request.IsUpload && !r.collector.collecting[key]",
 		Replacement: "!request.IsUpload",
 	},
 	{
@@ -215,7 +215,7 @@ var segmentMutants = []Mutant{
 	{
 		Name: "S7 several sites support the current time", File: "core/repair/trim.go", Test: "core/repair.TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry",
 		Original:    "done(bounds.Earliest, err)",
-		Replacement: "done(s.env.WallTime(), err)",
+		Replacement: "done(c.env.WallTime(), err)",
 	},
 	{
 		Name: "S7 several sites support the start of the age", File: "core/repair/retention/retention.go", Test: "core/repair.TestDescriptorWithOnlyASealTimeIsRetainedAfterThatClockIsCorrected",

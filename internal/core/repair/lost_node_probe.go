@@ -1,0 +1,62 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
+)
+
+// lostNodeProbe is what a coordinator knows about a lost node whose data is not repaired.
+type lostNodeProbe struct {
+	isRunning bool
+	// boot answered the latest probe, or is 0.
+	boot topology.BootID
+}
+
+// lostNodeProber finds the lost nodes that can be the source of a salvage (D3).
+type lostNodeProber struct {
+	*nodeContext
+	coordinator *coordinator
+
+	lostNodeProbes map[topology.NodeID]lostNodeProbe
+}
+
+// probeLostNodes contacts no lost node until a scan finds an unrecoverable segment.
+func (p *lostNodeProber) probeLostNodes() {
+	hasUnrecoverable := slices.ContainsFunc(p.coordinator.shards, shardState.hasUnrecoverableSegment)
+	for _, node := range p.env.Topology.Map().Nodes {
+		switch probe := p.lostNodeProbes[node.ID]; {
+		case !node.IsUnrepaired():
+			delete(p.lostNodeProbes, node.ID)
+		case !probe.isRunning && (hasUnrecoverable || probe.boot != 0):
+			p.probeLostNode(node.ID, probe.boot)
+		}
+	}
+}
+
+func (p *lostNodeProber) probeLostNode(node topology.NodeID, previousBoot topology.BootID) {
+	p.lostNodeProbes[node] = lostNodeProbe{isRunning: true, boot: previousBoot}
+	timeout := queryTimeout
+	if previousBoot != 0 { // The reply waits behind salvaged chunks.
+		timeout = salvageTimeout
+	}
+	env.Call(p.env.Router, node, &salvageRequest{}, timeout, func(from env.Sender, _ *salvageReply, _ error) {
+		p.lostNodeProbes[node] = lostNodeProbe{boot: from.Boot}
+		if from.Boot == 0 || from.Boot == previousBoot {
+			return
+		}
+		p.env.Logger.Warn("a node that was declared lost is running; repair reads the segments without a complete copy from it", "lost_node", node)
+		p.coordinator.invalidateUnrecoverableShards()
+	})
+}
+
+// listSalvageSources returns the lost replicas that answer probes, if the segment has no complete copy.
+func (p *lostNodeProber) listSalvageSources(audited auditedSegment) (nodes []topology.NodeID) {
+	for _, replica := range audited.Replicas {
+		if audited.lacksCompleteCopy() && p.lostNodeProbes[replica.Node].boot != 0 {
+			nodes = append(nodes, replica.Node)
+		}
+	}
+	return nodes
+}
