@@ -13,6 +13,8 @@ Requires root, iproute2 and ffmpeg. It runs in private network and mount namespa
 """
 import argparse, json, os, shutil, signal, statistics, subprocess, sys, tempfile, threading, time
 import urllib.parse, urllib.request
+from collections.abc import Callable, Iterator
+from typing import IO, NamedTuple, TypedDict
 
 WIDTH, HEIGHT, FRAME_RATE, BLOCK_SIZE = 320, 180, 30, 16
 BLOCKS_PER_ROW, BARCODE_BITS = WIDTH // BLOCK_SIZE, 40
@@ -20,10 +22,45 @@ LOW_DELAY_INPUT = "-fflags nobuffer -flags low_delay -probesize 200000 -analyzed
 REPORTER = ["ip", "netns", "exec", "reporter"]
 # Readers start at READER_START_SECONDS, and their usual delay is the median from STEADY_START_SECONDS to the first outage.
 READER_START_SECONDS, STEADY_START_SECONDS = 4, 10
-processes, samples, captured_times, outage_ends = [], {}, [], []
 
 
-def parse_arguments():
+class Node(TypedDict):
+    name: str
+    url: str
+    rtmp_url: str
+    srt_url: str
+
+
+class Cluster(TypedDict):
+    token: str
+    nodes: list[Node]
+
+
+class StreamStatus(TypedDict):
+    owner: str
+    committed_offset: int
+
+
+class Sample(NamedTuple):
+    decode_seconds: float
+    delay_seconds: float
+    timestamp_ms: int
+
+
+Redirection = int | IO[bytes]
+processes: list[subprocess.Popen[bytes]] = []
+samples: dict[str, list[Sample]] = {}
+captured_times: list[int] = []
+outage_ends: list[float] = []
+owners: list[str] = []
+is_stopping = threading.Event()
+arguments: argparse.Namespace
+cluster: Cluster
+data_directory: str
+start_time: float
+
+
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("baton")
     parser.add_argument("--outputs", default="live,in_order", help="comma-separated: live, live_far_city, in_order, srt, rtmp")
@@ -40,29 +77,28 @@ def parse_arguments():
     return parser.parse_args()
 
 
-def start_process(name, command, **options):
-    options.setdefault("stdin", subprocess.DEVNULL)
+def start_process(name: str, command: list[str], stdin: Redirection = subprocess.DEVNULL, stdout: Redirection | None = None,
+                  bufsize: int = -1) -> subprocess.Popen[bytes]:
     log_file = open(os.path.join(arguments.output_directory, name + ".log"), "ab")
-    options.setdefault("stdout", log_file)
-    processes.append(subprocess.Popen(command, stderr=log_file, start_new_session=True, **options))
+    processes.append(subprocess.Popen(command, bufsize, stdin=stdin, stdout=stdout or log_file, stderr=log_file, start_new_session=True))
     return processes[-1]
 
 
-def start_thread(function, *parameters):
+def start_thread(function: Callable[..., None], *parameters: str) -> threading.Thread:
     thread = threading.Thread(target=function, args=parameters, daemon=True)
     thread.start()
     return thread
 
 
-def run_shell(script):
+def run_shell(script: str) -> bytes:
     return subprocess.run(["sh", "-ec", script], check=True, stdout=subprocess.PIPE).stdout
 
 
-def sleep_until(seconds):
+def sleep_until(seconds: float) -> None:
     time.sleep(max(0, start_time + seconds - time.time()))
 
 
-def create_network():
+def create_network() -> None:
     """Connects the namespace `reporter` through the bridge in `router` to this namespace's 127.0.0.1."""
     run_shell("""
     mkdir -p /run/netns; mount -t tmpfs tmpfs /run/netns
@@ -85,39 +121,40 @@ def create_network():
     set_uplink_state(True)
 
 
-def set_uplink_state(is_up):
+def set_uplink_state(is_up: bool) -> None:
     uplink = f"tbf rate {arguments.uplink_mbps}mbit burst 16k latency 100ms"
     run_shell(f"tc -n router qdisc replace dev up0 root {uplink if is_up else 'pfifo limit 0'}\n"
               f"tc -n router qdisc replace dev down0 root pfifo limit {1000 if is_up else 0}")
 
 
-def block_node(node):
+def block_node(node: Node) -> None:
     """Discards the replies of node to the reporter, in place of those of the node that was blocked before."""
     port = urllib.parse.urlparse(node["url"]).port
     run_shell(f"ip rule del priority 10 2>/dev/null || true; ip rule add priority 10 to 192.0.2.2 sport {port} blackhole")
 
 
-def count_uplink_bytes():
-    return json.loads(run_shell("ip -s -j link show cluster0"))[0]["stats64"]["rx"]["bytes"]
+def count_uplink_bytes() -> int:
+    return int(json.loads(run_shell("ip -s -j link show cluster0"))[0]["stats64"]["rx"]["bytes"])
 
 
-def compute_checksum(timestamp_ms):
+def compute_checksum(timestamp_ms: int) -> int:
     return (sum(timestamp_ms.to_bytes(4, "big")) * 7 + 90) & 255
 
 
-def build_frame(timestamp_ms, noise):
+def build_frame(timestamp_ms: int, noise: bytes) -> bytes:
     bits = format(timestamp_ms << 8 | compute_checksum(timestamp_ms), "040b")
     rows = [b"".join((b"\xeb" if bit == "1" else b"\x10") * BLOCK_SIZE for bit in bits[index:index + BLOCKS_PER_ROW])
             for index in (0, BLOCKS_PER_ROW)]
     return rows[0] * BLOCK_SIZE + rows[1] * BLOCK_SIZE + noise + b"\x80" * (WIDTH * HEIGHT // 2)
 
 
-def run_encoder():
+def run_encoder() -> None:
     noise_frames = [os.urandom(WIDTH * (HEIGHT - 2 * BLOCK_SIZE)) for _ in range(31)]
     encoder = start_process("encoder", [*REPORTER, "ffmpeg", *f"""-v warning -probesize 32 -analyzeduration 0 -f rawvideo
         -pix_fmt yuv420p -s {WIDTH}x{HEIGHT} -r {FRAME_RATE} -i - -f lavfi -i sine=r=48000 -shortest -c:v libx264 -threads 1
         -preset ultrafast -tune zerolatency -g 60 -sc_threshold 0 -b:v 5600k -maxrate 5600k -bufsize 1000k -c:a aac -b:a 128k
         -ac 2 -flush_packets 1 -tcp_nodelay 1 -f flv rtmp://127.0.0.2:1935/live/news""".split()], stdin=subprocess.PIPE, bufsize=0)
+    assert encoder.stdin
     while not is_stopping.is_set():
         seconds = len(captured_times) / FRAME_RATE
         sleep_until(seconds)
@@ -127,11 +164,12 @@ def run_encoder():
     encoder.wait()
 
 
-def decode_timestamps(name, input_arguments, stdin=subprocess.DEVNULL):
+def decode_timestamps(name: str, input_arguments: list[str], stdin: Redirection) -> Iterator[int]:
     """Yields the capture time of each picture with a valid barcode."""
     decoder = start_process("decoder-" + name, ["ffmpeg", "-v", "warning", *input_arguments,
         *f"-an -vsync passthrough -vf crop={WIDTH}:32:0:0 -threads 1 -pix_fmt gray -flush_packets 1 -f rawvideo -".split()],
         stdin=stdin, stdout=subprocess.PIPE)
+    assert decoder.stdout
     while len(frame := decoder.stdout.read(WIDTH * 32)) == WIDTH * 32:
         value = 0
         for bit in range(BARCODE_BITS):
@@ -141,12 +179,15 @@ def decode_timestamps(name, input_arguments, stdin=subprocess.DEVNULL):
             yield value >> 8
 
 
-def read_stream(node, *flags):
-    return start_process("read", [arguments.baton, "read", "news", *flags, "--server", node["url"]], stdout=subprocess.PIPE).stdout
+def read_stream(node: Node, *flags: str) -> IO[bytes]:
+    reader = start_process("read", [arguments.baton, "read", "news", *flags, "--server", node["url"]], stdout=subprocess.PIPE)
+    assert reader.stdout
+    return reader.stdout
 
 
-def measure_output(name):
-    node, url, stdin = cluster["nodes"][-1 if name == "live_far_city" else 0], "-", subprocess.DEVNULL
+def measure_output(name: str) -> None:
+    node, url = cluster["nodes"][-1 if name == "live_far_city" else 0], "-"
+    stdin: Redirection = subprocess.DEVNULL
     if name == "srt":
         url = f"{node['srt_url']}?streamid=read:news:{cluster['token']}"
     elif name == "rtmp":
@@ -155,26 +196,27 @@ def measure_output(name):
         stdin = read_stream(node, "--follow", "--latest-keyframe" if name == "in_order" else "--live")
     for timestamp_ms in decode_timestamps(name, [*LOW_DELAY_INPUT, "-i", url], stdin):
         now = time.time() - start_time
-        samples.setdefault(name, []).append((now, now - timestamp_ms / 1000, timestamp_ms))
+        samples.setdefault(name, []).append(Sample(now, now - timestamp_ms / 1000, timestamp_ms))
 
 
-def read_status():
-    return json.load(urllib.request.urlopen(f"{cluster['nodes'][0]['url']}/v1/streams/news?token={cluster['token']}", timeout=10))
+def read_status() -> StreamStatus:
+    status: StreamStatus = json.load(urllib.request.urlopen(f"{cluster['nodes'][0]['url']}/v1/streams/news?token={cluster['token']}", timeout=10))
+    return status
 
 
-def start_cluster():
+def start_cluster() -> Cluster:
     start_process("dev", [arguments.baton, "dev", "--directory", data_directory + "/cluster"])
     deadline = time.time() + 60
     while not os.path.exists(data_directory + "/cluster/dev.json"):
         if time.time() > deadline:
             sys.exit("baton dev did not write dev.json within 60 s")
         time.sleep(0.2)
-    started = json.load(open(data_directory + "/cluster/dev.json"))
+    started: Cluster = json.load(open(data_directory + "/cluster/dev.json"))
     os.environ.update(BATON_TOKEN=started["token"], BATON_SERVER=",".join(node["url"] for node in started["nodes"]), STATE_DIRECTORY=data_directory)
     return started
 
 
-def run_outages():
+def run_outages() -> None:
     for index in range(arguments.outage_count):
         sleep_until(arguments.outage_start_seconds + index * arguments.outage_period_seconds)
         owner = read_status()["owner"]
@@ -189,28 +231,28 @@ def run_outages():
     owners.append(read_status()["owner"])
 
 
-def find_time_to_live(rows, usual_delay, start, end):
+def find_time_to_live(rows: list[Sample], usual_delay: float, start: float, end: float) -> str:
     """Returns the time from start after which every picture until end is within 1 s of usual_delay."""
     last_late = max([start, *(now for now, delay, _ in rows if start < now < end and delay > usual_delay + 1)])
     first_live = min((now for now, _, _ in rows if last_late < now < end - 2), default=None)
     return "never" if first_live is None else f"{first_live - start:.2f}"
 
 
-def print_output(name, end):
-    rows = [row for row in samples.get(name, []) if STEADY_START_SECONDS <= row[0] < end]
+def print_output(name: str, end: float) -> None:
+    rows = [row for row in samples.get(name, []) if STEADY_START_SECONDS <= row.decode_seconds < end]
     steady_delays = [delay for now, delay, _ in rows if now < arguments.outage_start_seconds]
     if not steady_delays:
         print(f"{name:13} decoded no frame between {STEADY_START_SECONDS} s and the first outage, and {len(rows)} after that")
         return
     usual_delay = statistics.median(steady_delays)
     ends = [*(outage_end - arguments.outage_seconds for outage_end in outage_ends[1:]), end]
-    steps = [later[2] - earlier[2] for earlier, later in zip(rows, rows[1:])]
-    print(f"{name:13} usual_delay={usual_delay:.2f} max_delay={max(row[1] for row in rows):.1f} last_delay={rows[-1][1]:.2f}",
+    steps = [later.timestamp_ms - earlier.timestamp_ms for earlier, later in zip(rows, rows[1:])]
+    print(f"{name:13} usual_delay={usual_delay:.2f} max_delay={max(row.delay_seconds for row in rows):.1f} last_delay={rows[-1].delay_seconds:.2f}",
           f"skipped={sum(step for step in steps if step > 100) / 1000:.1f} repeated_frames={sum(step <= 0 for step in steps)}",
           f"time_to_live={','.join(find_time_to_live(rows, usual_delay, *period) for period in zip(outage_ends, ends))}")
 
 
-def print_recording():
+def print_recording() -> None:
     recorded = list(decode_timestamps("recording", ["-i", "-"], read_stream(cluster["nodes"][0])))
     payload_bytes = read_status()["committed_offset"]
     print(f"recording     captured_frames={len(captured_times)} recorded_frames={len(recorded)} is_exact={recorded == captured_times}",
@@ -227,7 +269,6 @@ run_shell("mount -t tmpfs tmpfs /dev/shm")
 data_directory = tempfile.mkdtemp(prefix="baton-delay-", dir="/dev/shm")
 arguments.output_directory = arguments.output_directory or data_directory
 os.makedirs(arguments.output_directory, exist_ok=True)
-is_stopping, owners = threading.Event(), []
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 try:
     create_network()
