@@ -32,7 +32,7 @@ survivors' registers are equal in both executions, whose chosen records differ.
 
 **Workaround.** Restore the site, or declare it lost.
 
-`e2e/knownissues/testdata/record/k20_reboot_with_one_site_down_blocks_streams.py` shows what remains.
+`TestKnownIssueRebootWithOneSiteDownBlocksAStream` shows what remains in the simulator, and `TestKnownIssueRebootWithOneSiteDownBlocksStreams` on real processes.
 
 ## `sent_offset`
 

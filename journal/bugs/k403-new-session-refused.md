@@ -15,4 +15,4 @@ runs, records lack the field, so that all nodes agree on a refusal.
 
 **Still open.** A reconnect of the previous session still refuses the token. No node can tell that `Hello` from one that was abandoned before the reconnect and waited in a paused server,
 which must never displace a later attempt (C7). Only a further round trip to the encoder can, and starting again with `Hello {}` is that round trip. The protocol requires it, and our clients do it.
-`e2e/knownissues/testdata/durability/k403_new_session_refused_by_timeout.py` still shows that half.
+`TestKnownIssueReconnectOfThePreviousSessionRefusesANewOne` still shows that half.
