@@ -127,8 +127,9 @@ These runs alternated on 75 servers, at 1 Mbps. The hosts withheld 0.8 cores fro
 | ca5a2241 | 803 | 2,666 | 2,010 | 526; 66 | 12,133 |
 | 17ebdf7 | 759 | 1,135 | 1,061 | 84; 25 | 10,845 |
 
-So the hosts or the size explain most of the full-size figures, but **the new code is no better at this size, and probably worse**: its median is 35 ms higher, one p99 is twice as high, and it moves 5 to 30 times as many of the
-neighbors' streams. That began before the pacer. The first suspect is that a starved node now ejects itself during a storm too; the model's noisy hosts also became slightly worse with it. It was not tested alone.
+So the hosts or the size explain most of the full-size figures. The first guess for the rest was that a starved node now ejects itself during a storm too. **That was wrong.** In each run, 70 to 91% of the further handoffs
+left hosts that withheld over four of eight cores, and the runs differ in which region had such hosts. The p99 of 2,666 is 258 streams whose standbys were on three of them; the first run had none there.
+The real loss is 30 ms at p50 and 40 to 100 at p90 on healthy hosts, from [tails that trailing third copies leave](uplink-pacing.md#a-burst-that-covers-one-batch).
 
 ## What stands in the way
 

@@ -66,6 +66,22 @@ The floor was 1.6 times the sessions' bitrates, which assumes one required copy 
 rate decays to the floor. With 60 streams, unlimited links and a queue of 50 ms, the backlog grew to 12.9 s in 40 s, against 112 ms without the pacer. The floor now counts the required copies, and the
 worst ack there takes 115 ms (`TestOwnerWithoutItsOwnCopyKeepsUpBehindAStandingQueue`).
 
+## A burst that covers one batch
+
+On 300 nodes, 517 to 798 of 4,020 takeovers wrote a tail, against 11 and 203 at 17ebdf7. That costs 100 to 200 ms each. Nearly all came from owners on hosts that withheld CPU time.
+Such a host stretches the commit interval to 40 ms, and optional copies had credit for only 10 ms. The others left the pacer 5 ms later, and then waited for the next flush. So at any instant
+the third copy of many streams lacked a chunk that the second had. The model has no flushes, and could not show it. The burst now is the reserve of the higher priorities plus the current interval.
+
+These runs had 134 moved streams of 1 Mbps on packets, on a host that other work saturated. Both programs of a pair ran at the same time. Two more pairs were overloaded before the fault, and had no difference.
+
+| | Before | After |
+|---|---|---|
+| Times that a link began to wait for the pacer with a third copy, in 5 s | 276; 308 | 2; 18 |
+| Tails written; the first pair's host stalled during the fault | 136; 83 | 134; 9 |
+
+It is not the only cause: f9524bbd had 517 tails without a pacer, in one run with more starved hosts. A longer burst at the normal interval gains nothing in the model: with 20 ms for optional copies, the mean of
+six storms had 46 to 52 tails against 55, and a p99 of 1,128 to 1,194 ms against 1,050.
+
 ## What remains
 
 - The estimate probes 15% above the peak, so trailing third copies still overflow an uplink now and then. One seed of the five had 1,300 and 1,081 ms.

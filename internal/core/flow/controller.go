@@ -32,6 +32,8 @@ type Options struct {
 	// GetProtocolDelay, if not nil, returns how long pacing and retransmissions may delay a message on
 	// a path without a queue. Sending less would not shorten that time.
 	GetProtocolDelay func(topology.NodeID, env.Lane) time.Duration
+	// GetBatchInterval, if not nil, returns the current time between two flushes of appends.
+	GetBatchInterval func() time.Duration
 }
 
 // Controller holds the flow state of one node.

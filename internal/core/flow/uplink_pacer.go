@@ -14,13 +14,13 @@ const (
 	newSessionRate = 4 * AssumedBitrate
 	// The rate grows by startupGain per tick once commits have waited for it, without a queue, in over maxLimitedTicks.
 	startupGain, maxLimitedTicks = 1.25, 2
-	// maxBurstDuration is half the queue of a shallow link.
-	maxBurstDuration = 25 * time.Millisecond
+	// minBatchDuration and the reserve of PriorityOptional add up to half the queue of a shallow link.
+	minBatchDuration = 10 * time.Millisecond
 	pacingInterval   = 5 * time.Millisecond
 )
 
-// reservedBurstRatios is the part of a burst that each priority leaves to the higher ones.
-var reservedBurstRatios = [priorityCount]float64{PriorityNew: 0.3, PriorityOptional: 0.6}
+// reservedDurations is the credit that each priority leaves to the higher ones, as a time at the pacing rate.
+var reservedDurations = [priorityCount]time.Duration{PriorityNew: 7500 * time.Microsecond, PriorityOptional: 15 * time.Millisecond}
 
 // uplinkPacer is a token bucket for the appends of all links, which makes the priorities strict among links. Windows react to a queue
 // a round trip later, so the bursts of a storm would overflow the uplink, and each loss holds up a whole link. See journal/uplink-pacing.md.
@@ -29,6 +29,8 @@ type uplinkPacer struct {
 	rate, peakRate float64
 	creditBytes    float64
 	refilledAt     time.Duration
+	// batchInterval is Options.GetBatchInterval at the last tick.
+	batchInterval time.Duration
 	// requiredCopyCount is the mean per session on outbound links. It is 3 while the node keeps no copy of its own.
 	requiredCopyCount float64
 	// deliveredBytes covers this tick and the previous one.
@@ -56,20 +58,25 @@ func (c *Controller) updateRequiredCopyCount() {
 }
 
 func (c *Controller) hasPacingCredit(priority Priority) bool {
-	burstBytes := c.refillPacingCredit()
-	return c.pacer.creditBytes > burstBytes*reservedBurstRatios[priority]
+	c.refillPacingCredit()
+	return c.pacer.creditBytes > c.getPacingRate()*reservedDurations[priority].Seconds()
+}
+
+// getBurstDuration leaves every priority the credit for one batch. A copy that lacks it would wait for the next batch,
+// and a takeover must write the chunks that only one remaining replica has.
+func (c *Controller) getBurstDuration() time.Duration {
+	return reservedDurations[PriorityOptional] + max(minBatchDuration, c.pacer.batchInterval)
 }
 
 // refillPacingCredit forgives a debt beyond one burst, so that a large chunk does not stop the other streams.
-func (c *Controller) refillPacingCredit() (burstBytes float64) {
+func (c *Controller) refillPacingCredit() {
 	p, now, rate := &c.pacer, c.env.Now(), c.getPacingRate()
-	burstBytes = rate * maxBurstDuration.Seconds()
+	burstBytes := rate * c.getBurstDuration().Seconds()
 	maxCreditBytes := max(burstBytes, p.creditBytes)
 	if p.isWakeDue { // A late timer must not lower the rate.
 		maxCreditBytes = rate * LateThreshold.Seconds()
 	}
 	p.creditBytes, p.refilledAt = min(maxCreditBytes, max(-burstBytes, p.creditBytes)+rate*(now-p.refilledAt).Seconds()), now
-	return burstBytes
 }
 
 // schedulePacingWake follows each check that has left a waiter of priority in the queue of l.
@@ -91,6 +98,9 @@ func (l *Link) schedulePacingWake(priority Priority) {
 
 func (c *Controller) updatePacingRate(isQueued bool, elapsed time.Duration) {
 	p := &c.pacer
+	if c.options.GetBatchInterval != nil {
+		p.batchInterval = c.options.GetBatchInterval()
+	}
 	p.peakRate = max(peakDecay*p.peakRate, float64(p.deliveredBytes[0]+p.deliveredBytes[1])/(2*elapsed).Seconds())
 	p.limitedTicks++
 	if !p.isLimiting || isQueued {

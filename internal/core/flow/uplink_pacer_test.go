@@ -16,13 +16,14 @@ import (
 // pacedNode sends backlogs on links that complete every transfer after roundTrip.
 type pacedNode struct {
 	*world.World
-	controller *flow.Controller
+	controller    *flow.Controller
+	batchInterval time.Duration
 }
 
 func startPacedNode() *pacedNode {
 	n := &pacedNode{}
 	n.World = world.New(world.Config{Map: world.NewMap(1, 1, 1), OnStart: func(node *world.Node) {
-		n.controller = flow.NewController(node.Env, node.Registers, flow.Options{})
+		n.controller = flow.NewController(node.Env, node.Registers, flow.Options{GetBatchInterval: func() time.Duration { return n.batchInterval }})
 		n.controller.GetRoundTrip = func(topology.NodeID) time.Duration { return roundTrip }
 	}})
 	return n
@@ -68,6 +69,24 @@ func TestLargeChunkDelaysOtherLinksByOneBurst(t *testing.T) {
 	*sentBytes = 0
 	n.RunFor(35 * time.Millisecond)
 	require.Positive(t, *sentBytes)
+}
+
+func TestOptionalCopiesOfOneBatchStartTogether(t *testing.T) {
+	const transferBytes = 10_000
+	for batchInterval, expectedBytes := range map[time.Duration]int{0: 250_000, 10 * time.Millisecond: 250_000, 40 * time.Millisecond: 1_000_000} {
+		n := startPacedNode()
+		n.batchInterval = batchInterval
+		link := n.controller.GetLink("b")
+		n.Nodes[0].Run(func() { link.Start(flow.PriorityOptional, 1) }) // It starts the ticks, and no probe is due.
+		n.RunFor(2 * flow.TickInterval)
+		startedBytes := 0
+		n.Nodes[0].Run(func() {
+			for ; link.HasCapacity(flow.PriorityOptional); startedBytes += transferBytes {
+				link.Cancel(link.Start(flow.PriorityOptional, transferBytes))
+			}
+		})
+		require.InDelta(t, expectedBytes, startedBytes, transferBytes, "expected a batch of %s at 25 MB/s", batchInterval)
+	}
 }
 
 func TestOptionalCopiesStopAtTheFirstTickWithAQueue(t *testing.T) {

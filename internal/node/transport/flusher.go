@@ -54,6 +54,9 @@ func (t *Transport) expediteMedia() {
 	}
 }
 
+// GetMediaInterval implements flow.Options.GetBatchInterval.
+func (t *Transport) GetMediaInterval() time.Duration { return t.media.pacer.GetInterval(time.Now()) }
+
 // CollectMedia calls collect and then flushes env.LaneMedia, in place of the next timed flush.
 // One goroutine calls it, outside events, at most once per commit interval.
 func (t *Transport) CollectMedia(collect func()) {

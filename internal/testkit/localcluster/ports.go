@@ -37,12 +37,14 @@ type PortBlock struct {
 // free block. The search starts at random, so a stopped cluster is likely to get its ports back.
 func ReservePorts(earlierPeerAddress string) (block PortBlock, err error) {
 	startIndex := rand.IntN(blockCount)
-	if address, err := netip.ParseAddrPort(earlierPeerAddress); err == nil && address.Port() >= minPort {
+	address, parseErr := netip.ParseAddrPort(earlierPeerAddress)
+	if parseErr == nil && address.Port() >= minPort {
 		startIndex = int(address.Port()-minPort) / portsPerBlock
 	}
 	for step := range blockCount {
 		block = PortBlock{firstPort: minPort + (startIndex+step)%blockCount*portsPerBlock}
-		if err = block.reserve(); err == nil {
+		err = block.reserve()
+		if err == nil {
 			return block, nil
 		}
 	}
@@ -51,7 +53,8 @@ func ReservePorts(earlierPeerAddress string) (block PortBlock, err error) {
 
 func (b *PortBlock) reserve() (err error) {
 	defer LockForks()() // A child would keep a probe's port bound.
-	if b.reservation, err = net.Listen("tcp", b.getAddress(reservationPort)); err != nil {
+	b.reservation, err = net.Listen("tcp", b.getAddress(reservationPort))
+	if err != nil {
 		return err
 	}
 	for index := reservationPort + 1; index < portsPerBlock; index++ {
