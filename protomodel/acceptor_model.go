@@ -200,8 +200,8 @@ func (config *acceptorConfig) emitVotes(state *acceptorState, index int, emit fu
 			next := *state
 			proposer := &next.proposers[id]
 			next.members[index].disk.promised = epoch
-			hasQuorum := config.addReply(&proposer.quorum, index, acceptorDisk{record: disk.record, incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Prepare))
-			if hasQuorum {
+			isCounted := config.addReply(&proposer.quorum, index, acceptorDisk{record: disk.record, incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Prepare))
+			if isCounted {
 				if countBits(proposer.quorum.replies) == config.getMajority() {
 					history := uint8(1) << id
 					if base := proposer.quorum.merged.record; base != 0 {
@@ -217,7 +217,8 @@ func (config *acceptorConfig) emitVotes(state *acceptorState, index int, emit fu
 			next.members[index].disk.promised, next.members[index].disk.record = epoch, uint8(id+1)
 			emit(Step{"p%d: Accept reaches member %d, reply lost", id, index, 0}, next)
 			replies := &next.proposers[id].quorum
-			if !hasBit(state.chosen, id) && config.addReply(replies, index, acceptorDisk{incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Accept)) {
+			isCounted := !hasBit(state.chosen, id) && config.addReply(replies, index, acceptorDisk{incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Accept))
+			if isCounted {
 				if countBits(replies.replies) == config.getMajority() {
 					next.chosen, *replies = next.chosen|1<<id, quorum{}
 				}
@@ -229,8 +230,8 @@ func (config *acceptorConfig) emitVotes(state *acceptorState, index int, emit fu
 		(state.reader.replies == 0 || state.reader.merged.record == disk.record) &&
 		(disk.promised <= config.getRecordEpoch(disk.record) || config.Has(noL3Promise)) {
 		next := *state
-		hasQuorum := config.addReply(&next.reader, index, acceptorDisk{record: disk.record, incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Read))
-		if hasQuorum {
+		isCounted := config.addReply(&next.reader, index, acceptorDisk{record: disk.record, incarnation: disk.incarnation, vector: disk.vector}, config.Has(noL6Read))
+		if isCounted {
 			if countBits(next.reader.replies) == config.getMajority() {
 				next.chosen, next.reader = next.chosen|1<<(disk.record-1), quorum{}
 			}
@@ -283,8 +284,8 @@ func (config *acceptorConfig) emitCatchUp(state *acceptorState, index int, emit 
 		if (phase == learning) != config.Has(mergeBeforeRegister) {
 			reply = acceptorDisk{incarnation: reply.incarnation, vector: reply.vector}
 		}
-		hasQuorum := config.addReply(&member.quorum, peer, reply, !config.Has(l6InCatchUp))
-		if !hasQuorum {
+		isCounted := config.addReply(&member.quorum, peer, reply, !config.Has(l6InCatchUp))
+		if !isCounted {
 			continue
 		}
 		if config.GroupSize > 3 && (source.phase == caughtUp && config.Has(caughtUpPeers) || !source.wiped && config.Has(excludeWipedPeers)) {
@@ -335,7 +336,8 @@ func (config *acceptorConfig) emitHandover(state *acceptorState, index int, emit
 		next := *state
 		member := &next.members[index]
 		next.members[old].disk.retired = !config.Has(noMoveRetire)
-		if state.members[old].phase != caughtUp || !config.addReply(&member.quorum, old, state.members[old].disk, config.Has(noL6Handover)) {
+		isIgnored := state.members[old].phase != caughtUp || !config.addReply(&member.quorum, old, state.members[old].disk, config.Has(noL6Handover))
+		if isIgnored {
 			continue
 		}
 		if merged := member.quorum.merged; countBits(member.quorum.replies) == config.getMajority() || config.Has(noMoveMajority) {

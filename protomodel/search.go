@@ -49,7 +49,8 @@ type hashTable []struct {
 func (table hashTable) insertHash(hash, parent uint64) bool {
 	for index := hash % uint64(len(table)); ; index = (index + 1) % uint64(len(table)) {
 		entry := &table[index]
-		if entry.hash.Load() == 0 && entry.hash.CompareAndSwap(0, hash) {
+		isInserted := entry.hash.Load() == 0 && entry.hash.CompareAndSwap(0, hash)
+		if isInserted {
 			entry.parent = parent
 			return true
 		}
@@ -97,7 +98,8 @@ func searchBreadthFirst[S comparable](model Model[S], maxStates int64, workerCou
 					return
 				}
 				stateCount.Add(1)
-				if violation != "" && violationHash.CompareAndSwap(0, hash) {
+				isFirstViolation := violation != "" && violationHash.CompareAndSwap(0, hash)
+				if isFirstViolation {
 					result.Violation = violation
 				}
 				if len(batch) == cap(batch) {

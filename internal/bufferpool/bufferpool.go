@@ -62,7 +62,8 @@ func (r Reference) Retain() Reference {
 
 // Release ends the reference. Its holder must not use the data afterwards.
 func (r Reference) Release() {
-	if r.buffer == nil || r.addToCount(-1) > 0 {
+	isStillUsed := r.buffer == nil || r.addToCount(-1) > 0
+	if isStillUsed {
 		return
 	}
 	data := r.buffer.data
@@ -83,7 +84,9 @@ func (r Reference) addToCount(delta int) (referenceCount uint32) {
 		if uint32(state>>32) != r.generation || uint32(state) == 0 {
 			panic(fmt.Sprintf("use of a released buffer: generation=%d, reference_count=%d, expected generation=%d", state>>32, uint32(state), r.generation))
 		}
-		if next := state + uint64(delta); r.buffer.state.CompareAndSwap(state, next) {
+		next := state + uint64(delta)
+		isSwapped := r.buffer.state.CompareAndSwap(state, next)
+		if isSwapped {
 			return uint32(next)
 		}
 	}

@@ -42,7 +42,8 @@ func (c *congestionControl) start(roundTrip time.Duration, sendProbe func() erro
 	c.controller = ratecontrol.New(time.Duration(c.ackedAt), roundTrip)
 	c.probeTimer = time.AfterFunc(math.MaxInt64, func() {
 		isPostponed := c.postponeProbe()
-		if !isPostponed && sendProbe() == nil {
+		isSent := !isPostponed && sendProbe() == nil
+		if isSent {
 			c.probeTimer.Reset(ratecontrol.ProbeInterval)
 		}
 	})

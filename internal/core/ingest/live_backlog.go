@@ -68,7 +68,8 @@ func (w *backlogWriter) isStopped() bool {
 func (w *backlogWriter) writeChunks() {
 	for len(w.queue) > 0 && !w.isStopped() {
 		chunk := w.queue[0]
-		if chunk.Payload == nil && !w.fillPayload(&chunk) {
+		lacksPayload := chunk.Payload == nil && !w.fillPayload(&chunk)
+		if lacksPayload {
 			return
 		}
 		w.queue[0] = protocol.Chunk{}

@@ -29,7 +29,8 @@ func (s *Service) newRoundReply(proposer topology.NodeID, header roundHeader) *r
 	if voter != nil && !voter.isRetired && s.isHandoverProgressing(voter.shardIndex) {
 		s.reportDiskWait(proposer, header)
 	}
-	if voter == nil || !voter.canVote() || s.rejectLostSender(proposer) || s.table.pendingWriteCount >= maxPendingWrites {
+	isRefused := voter == nil || !voter.canVote() || s.rejectLostSender(proposer) || s.table.pendingWriteCount >= maxPendingWrites
+	if isRefused {
 		return nil
 	}
 	return &roundReply{RoundID: header.RoundID, Generation: voter.Generation, Incarnations: voter.Incarnations}

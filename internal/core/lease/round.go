@@ -132,7 +132,8 @@ func (s *Service) handleRoundReply(from env.Sender, reply *roundReply) {
 		return
 	}
 	index := slices.Index(r.tally.Members, from.Node)
-	if index < 0 || s.rejectLostSender(from.Node) {
+	isIgnored := index < 0 || s.rejectLostSender(from.Node)
+	if isIgnored {
 		return
 	}
 	s.recordProgress(from.Node, r.tally.transmissions[index])

@@ -13,7 +13,8 @@ import (
 func loadLocalValue[T any](store env.RegisterStore, key string) T {
 	var value, zero T
 	data, err := store.Get(key)
-	if err != nil || cbor.Unmarshal(data, &value) != nil {
+	isUnreadable := err != nil || cbor.Unmarshal(data, &value) != nil
+	if isUnreadable {
 		return zero
 	}
 	return value

@@ -133,7 +133,8 @@ func (s *Subscription) collectShifted() {
 	}
 	for byteCount := 0; s.nextNumber < f.getEndNumber() && byteCount < maxBatchBytes; s.nextNumber++ {
 		next := f.entries[s.nextNumber-f.firstNumber]
-		if next.isKept && s.acceptFrame(&next.shifted) {
+		isAccepted := next.isKept && s.acceptFrame(&next.shifted)
+		if isAccepted {
 			s.batch, byteCount = append(s.batch, &next.shifted), byteCount+len(next.shifted.Data)
 		}
 	}

@@ -110,7 +110,8 @@ func encodeProgramRecord(objectType, sampleRate int, block []byte) []byte {
 	record.writeBits(objectType, 5)
 	record.writeBits(slices.Index(sampleRatesByIndex, sampleRate), 4)
 	record.writeBits(0, 4+3) // channelConfiguration, and the flags of GASpecificConfig.
-	if fields.readBits(3) != elementProgramConfig || !copyProgramConfig(&record, fields) {
+	lacksProgramConfig := fields.readBits(3) != elementProgramConfig || !copyProgramConfig(&record, fields)
+	if lacksProgramConfig {
 		return nil
 	}
 	return record.data

@@ -36,7 +36,9 @@ func (s *Service) resolveSnapshot(ctx context.Context, stream string) (read.Snap
 	const snapshotBytes = 1 << 10
 	snapshot, err := s.log.ResolveSnapshot(ctx, stream)
 	if err == nil {
-		if minEpoch := uint64(snapshot.MinEpoch); s.minEpoch.Swap(minEpoch) != minEpoch {
+		minEpoch := uint64(snapshot.MinEpoch)
+		hasChanged := s.minEpoch.Swap(minEpoch) != minEpoch
+		if hasChanged {
 			s.clearCaches()
 		}
 		s.snapshots.putValue(stream, recentSnapshot{snapshot, time.Now()}, snapshotBytes)

@@ -172,7 +172,8 @@ func (t *Target) hideStreamKey(text string) string {
 
 // Finish ends the publication, and lets the server read everything and close first.
 func (t *Target) Finish(ctx context.Context) {
-	if errors.Join(t.bufferCommand("FCUnpublish", nil, t.streamKey), t.bufferCommand("deleteStream", nil, float64(t.streamID)), t.flushBuffer()) != nil {
+	hasFailed := errors.Join(t.bufferCommand("FCUnpublish", nil, t.streamKey), t.bufferCommand("deleteStream", nil, float64(t.streamID)), t.flushBuffer()) != nil
+	if hasFailed {
 		return
 	}
 	select {

@@ -200,7 +200,8 @@ func (c *connection) handleData(received datagram) {
 	if isErrorCorrection := c.request.HasFilter && header.MessageNumber == 0; isErrorCorrection {
 		return
 	}
-	if c.keys != nil && c.keys.EncryptOrDecryptPayload(received.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()) != nil {
+	isUndecryptable := c.keys != nil && c.keys.EncryptOrDecryptPayload(received.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()) != nil
+	if isUndecryptable {
 		return
 	}
 	c.lastDataTime = c.lastTickTime
@@ -215,7 +216,8 @@ func (c *connection) handleData(received datagram) {
 
 func (c *connection) handleKeyRefresh(request packet.Packet) {
 	var material packet.CIFKeyMaterialExtension
-	if c.keys != nil && request.UnmarshalCIF(&material) == nil && c.keys.UnmarshalKM(&material, c.passphrase) == nil {
+	hasNewKeys := c.keys != nil && request.UnmarshalCIF(&material) == nil && c.keys.UnmarshalKM(&material, c.passphrase) == nil
+	if hasNewKeys {
 		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_USER, SubType: packet.EXTTYPE_KMRSP}, &material)
 	}
 }

@@ -122,7 +122,8 @@ func (h *handshake) unwrapKeys(passphrase string) (crypto.Crypto, error) {
 		return nil, errPassphrase
 	}
 	keys, err := crypto.New(int(material.KLen))
-	if err != nil || keys.UnmarshalKM(material, passphrase) != nil {
+	isRejected := err != nil || keys.UnmarshalKM(material, passphrase) != nil
+	if isRejected {
 		return nil, errPassphrase
 	}
 	return keys, nil

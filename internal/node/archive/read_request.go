@@ -76,7 +76,8 @@ func (a *Archive) waitForSilence(ctx context.Context, name string) error {
 		} else {
 			silence += outageTimeout
 			if silence >= silenceTimeout || a.progress.isSilent.Load() {
-				if silence >= silenceTimeout && a.progress.isSilent.CompareAndSwap(false, true) {
+				hasBecomeSilent := silence >= silenceTimeout && a.progress.isSilent.CompareAndSwap(false, true)
+				if hasBecomeSilent {
 					a.requests.Go(func() { a.probeUntilAnswered(name) })
 				}
 				return fmt.Errorf("the store has sent nothing for %v or longer: %w", silenceTimeout, context.DeadlineExceeded)

@@ -171,7 +171,8 @@ func (h *handler) ReportClose(request media.Request, err error) {
 		return
 	}
 	h.closes.WithLabelValues(request.Protocol, string(protocol.GetCode(err))).Inc()
-	if h.hasCredential(request) || h.anonymousFailures.Allow() {
+	shouldLog := h.hasCredential(request) || h.anonymousFailures.Allow()
+	if shouldLog {
 		h.newLogger(request).Warn("direct encoder failed", "error", err)
 	}
 }

@@ -25,7 +25,8 @@ func (s *Server) ServeQUIC(ctx context.Context, accepted net.Conn) {
 	timer := time.AfterFunc(openTimeout, conn.interrupt)
 	open, refusal := readOpen(socket)
 	isStopped := timer.Stop()
-	if !isStopped || socket.writeFrame(new([]byte), &protocol.Opened{Region: s.Publisher.GetNode().Region}) != nil {
+	hasFailed := !isStopped || socket.writeFrame(new([]byte), &protocol.Opened{Region: s.Publisher.GetNode().Region}) != nil
+	if hasFailed {
 		return
 	}
 	var claims auth.Claims

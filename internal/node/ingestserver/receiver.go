@@ -101,7 +101,8 @@ func (r *frameReceiver) receiveFrames(ctx context.Context, claims auth.Claims, f
 func (r *frameReceiver) closeSocket(cause error) *publish.Connection {
 	connection := r.connection
 	if attemptConnection := r.sender.attemptConnection.Load(); attemptConnection != nil {
-		if !isAttemptError(cause) && attemptConnection.leave() {
+		hasLeft := !isAttemptError(cause) && attemptConnection.leave()
+		if hasLeft {
 			return nil
 		}
 		connection = attemptConnection.attempt.connection

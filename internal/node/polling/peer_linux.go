@@ -55,7 +55,8 @@ func (s *PeerSocket) RunReader(read func()) {
 	})
 	defer stop()
 	s.resume = func() {
-		if !s.isFinished && (s.tryRead == nil || s.pollInput()) {
+		shouldResume := !s.isFinished && (s.tryRead == nil || s.pollInput())
+		if shouldResume {
 			resume()
 		}
 	}

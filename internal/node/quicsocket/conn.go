@@ -72,7 +72,8 @@ func (c *streamConn) acceptStream() (*quic.Stream, error) {
 func (c *streamConn) echoProbes() {
 	for {
 		_, err := c.conn.ReceiveDatagram(c.conn.Context())
-		if err != nil || c.conn.SendDatagram(nil) != nil {
+		hasFailed := err != nil || c.conn.SendDatagram(nil) != nil
+		if hasFailed {
 			return
 		}
 	}

@@ -43,7 +43,8 @@ func (d *disk) allocateBallast() (isDone bool) {
 		_ = d.files.Remove(directory) // An earlier build had a single file. After an error, MkdirAll fails too.
 	}
 	for index := range ballastBytes / ballastFileBytes {
-		if d.files.CountSpareInodes(d.Directory) <= minSpareInodeCount || d.allocateBallastFile(directory, index) != nil {
+		hasFailed := d.files.CountSpareInodes(d.Directory) <= minSpareInodeCount || d.allocateBallastFile(directory, index) != nil
+		if hasFailed {
 			return false
 		}
 	}

@@ -282,7 +282,9 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 // Done starts the next compaction. After a refusal, Pebble does not call TrySchedule again until
 // Schedule has returned false.
 func (s *compactionScheduler) Done() {
-	if tasks := s.database.disk.tasks; s.lacksSpace.Swap(false) {
+	tasks := s.database.disk.tasks
+	lackedSpace := s.lacksSpace.Swap(false)
+	if lackedSpace {
 		tasks.start(func() {
 			hasElapsed := tasks.sleep(compactionRetryDelay)
 			if hasElapsed {

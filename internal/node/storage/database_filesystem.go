@@ -35,7 +35,8 @@ func (f failStopFS) runModification(modify func() error) {
 			defer f.disk.spaceWaitCount.Add(-1)
 		}
 		canWait := (isOutOfSpace(err) || isOutOfResources(err)) && f.disk.isOpen.Load()
-		if !canWait || !f.disk.tasks.sleep(resourcePollInterval) {
+		isFinal := !canWait || !f.disk.tasks.sleep(resourcePollInterval)
+		if isFinal {
 			_ = f.disk.failOnError(err)
 			return
 		}

@@ -82,7 +82,8 @@ func (r *reclaimer) scheduleRound() { r.rounds.submit(r.runRound) }
 
 // resumeDeferredWork lets only an index rebuild use the reserve, since every deletion waits for it.
 func (r *reclaimer) resumeDeferredWork(hasSpace bool) {
-	if (hasSpace || r.index.rebuild.Load() != nil) && r.getFailure() == nil && r.hasDeferredWork.Swap(false) {
+	shouldResume := (hasSpace || r.index.rebuild.Load() != nil) && r.getFailure() == nil && r.hasDeferredWork.Swap(false)
+	if shouldResume {
 		r.scheduleRound()
 	}
 }

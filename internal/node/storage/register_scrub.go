@@ -40,7 +40,8 @@ func (d *database) scrubTables() {
 		if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(d.listTables(), func(live pebble.SSTableInfo) bool { return live.FileNum == table.FileNum }) {
 			continue // A compaction has replaced it.
 		}
-		if d.checkReadError(err) != nil || !d.disk.tasks.sleep(time.Duration(table.Size)*time.Second/registerScrubBytesPerSecond) {
+		shouldStop := d.checkReadError(err) != nil || !d.disk.tasks.sleep(time.Duration(table.Size)*time.Second/registerScrubBytesPerSecond)
+		if shouldStop {
 			return
 		}
 	}

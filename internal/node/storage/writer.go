@@ -163,7 +163,8 @@ func (w *chunkWriter) setDueTime(dueTime time.Time) {
 
 // rescheduleBatch requires the mutex. It does nothing unless a batch waits to start.
 func (w *chunkWriter) rescheduleBatch() {
-	if w.isBatchHeld || w.dueTimer != nil && w.dueTimer.Stop() {
+	isBatchWaiting := w.isBatchHeld || w.dueTimer != nil && w.dueTimer.Stop()
+	if isBatchWaiting {
 		w.scheduleBatch()
 	}
 }

@@ -49,7 +49,9 @@ func (t *Transport) holdUntilFlush(f *flusher, queue *sendQueue) {
 func (t *Transport) expediteMedia() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if f := &t.media; f.timer != nil && f.timer.Stop() {
+	f := &t.media
+	isStopped := f.timer != nil && f.timer.Stop()
+	if isStopped {
 		f.timer.Reset(f.pacer.GetDelay(time.Now()) - f.pacer.MinInterval)
 	}
 }
@@ -86,7 +88,8 @@ func (t *Transport) flushQueues(f *flusher, inlineBytes int) {
 }
 
 func (t *Transport) cancelFlush(f *flusher) {
-	if f.timer != nil && f.timer.Stop() {
+	isStopped := f.timer != nil && f.timer.Stop()
+	if isStopped {
 		t.goroutines.Done()
 	}
 }

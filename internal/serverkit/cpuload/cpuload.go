@@ -56,7 +56,8 @@ func getSample(now time.Time) sample {
 	if previous == nil {
 		return sample{}
 	}
-	if now.Sub(previous.takenAt) >= sampleInterval && isSampling.CompareAndSwap(false, true) {
+	shouldSample := now.Sub(previous.takenAt) >= sampleInterval && isSampling.CompareAndSwap(false, true)
+	if shouldSample {
 		go func() {
 			defer isSampling.Store(false)
 			times, err := readCPUTimes()

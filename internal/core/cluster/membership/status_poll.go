@@ -65,7 +65,8 @@ func (s *Service) serveStatus(_ env.Sender, request *statusRequest, respond func
 	}
 	reply := &statusReply{VotingShards: s.lease.ListLocalShards(), BaseBoot: s.lease.GetBaseBoot()}
 	for _, shardIndex := range request.PrefetchShards {
-		if shardIndex >= 0 && shardIndex < clusterMap.ShardCount && s.lease.PrefetchShard(shardIndex) {
+		isPrefetched := shardIndex >= 0 && shardIndex < clusterMap.ShardCount && s.lease.PrefetchShard(shardIndex)
+		if isPrefetched {
 			reply.PrefetchedShards = append(reply.PrefetchedShards, shardIndex)
 		}
 	}
