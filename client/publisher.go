@@ -2,12 +2,10 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +13,6 @@ import (
 
 	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/client/internal/spool"
-	"github.com/covey-live/baton/internal/clienthooks"
 	"github.com/covey-live/baton/internal/core/bitrate"
 	"github.com/covey-live/baton/internal/core/livefirst"
 	"github.com/covey-live/baton/protocol"
@@ -39,117 +36,6 @@ const (
 
 // errEnded is the cause with which a Publisher stops after success.
 var errEnded = fmt.Errorf("the stream is ended: %w", ErrClosed)
-
-// PublisherOptions configures a Publisher. The zero value is a good default.
-type PublisherOptions struct {
-	// MaxBufferBytes is the amount of unacked payload at which writes block. 0 means
-	// DefaultMaxBufferBytes, or DefaultMaxSpoolBytes with either directory.
-	MaxBufferBytes int64
-	// SpoolDirectory, if set, holds the session and its unacked chunks instead of memory. A later
-	// Publisher with the same directory resumes that session. If the session was ended or replaced
-	// and had no unacked bytes, it starts a new one. Otherwise see Publisher.Close.
-	// While the directory cannot be written, chunks stay in memory: see PublisherStatus.DiskError.
-	SpoolDirectory string
-	// Input, if set, is the file that the caller writes to the Publisher, from its first byte on. If the
-	// session of the SpoolDirectory already has a prefix of it, those bytes are skipped when they are
-	// written again. That includes the last finished upload, so a repetition stores nothing, and fails if the
-	// stream has had another session since. NewPublisher reads the whole file, to identify it.
-	Input *io.SectionReader
-	// OverflowDirectory, if set, holds the oldest chunks of a backlog above 32 MiB. Nothing there is
-	// synced or outlives the Publisher, and any number may share it. It excludes SpoolDirectory.
-	// If it cannot be written at the start, a MaxBufferBytes that is not 0 applies to memory.
-	OverflowDirectory string
-	// IsLive says that the input cannot be read again. The Publisher then retries until Timeout what it
-	// otherwise takes for a wrong configuration before its first connection: an untrusted certificate,
-	// the absence of all Config.Interfaces, and the refusal of a token from Config.GetToken.
-	IsLive bool
-	// MaxBacklog, if not 0, makes writes block while UnackedDuration exceeds it, and paces them at the
-	// uplink's rate before that. It is for an encoder that lowers its bitrate when its output blocks. Writes
-	// then block during an outage too, so a live encoder loses what it cannot queue. It is at least MinMaxBacklog.
-	MaxBacklog time.Duration
-	// LiveFirst lets new video overtake a backlog that would take over 3 s to clear, for readers with
-	// ReaderOptions.Live. It needs chunks with protocol.FlagKeyframe. The Publisher keeps that video until the backlog
-	// has cleared, so give it a directory: from half of MaxBufferBytes on, nothing overtakes. MaxBacklog and the
-	// recommended bitrate then go by PublisherStatus.LiveDelay. The flags protocol.LiveFirstFlags are dropped.
-	LiveFirst bool
-	// Timeout, if not 0, stops the Publisher after this long without progress. Its error then
-	// has the code of the last failure.
-	Timeout time.Duration
-
-	// The callbacks are optional. They run on several goroutines, and must neither block nor
-	// call a method other than GetStatus.
-
-	// OnResume reports that a node has taken over the stream.
-	OnResume func(ResumeEvent)
-	// OnAck reports each increase of the acked offset.
-	OnAck func(protocol.Offset)
-	// OnDisconnect reports a lost or abandoned connection, or a failed round of attempts.
-	OnDisconnect func(error)
-	// OnBufferFull reports a write that blocks at MaxBufferBytes.
-	OnBufferFull func()
-
-	hooks clienthooks.Hooks
-}
-
-func init() {
-	clienthooks.AttachHooks = func(options any, hooks clienthooks.Hooks) { options.(*PublisherOptions).hooks = hooks }
-}
-
-// ResumeEvent describes a completed takeover.
-type ResumeEvent struct {
-	Node     string
-	Endpoint Endpoint
-	Epoch    protocol.Epoch
-	// Offset is the committed offset, from which the stream continues.
-	Offset  protocol.Offset
-	Attempt uint32
-}
-
-// PublisherStatus is a snapshot of a Publisher.
-type PublisherStatus struct {
-	// IsConnected is set from a Resume until that connection ends.
-	IsConnected bool
-	// LastResume is the zero value before the first takeover.
-	LastResume  ResumeEvent
-	AckedOffset protocol.Offset
-	// AckedBytes counts the bytes acked to this Publisher.
-	AckedBytes   int64
-	UnackedBytes int64
-	// UnackedDuration is the time since the oldest unacked byte was written.
-	UnackedDuration time.Duration
-	// LiveDelay is the age of the oldest byte that live readers wait for. Only PublisherOptions.LiveFirst makes it
-	// less than UnackedDuration.
-	LiveDelay    time.Duration
-	IsBufferFull bool
-	// IsBacklogFull is set while writes block for PublisherOptions.MaxBacklog.
-	IsBacklogFull bool
-	// RecommendedBitsPerSecond is the rate of writes at which the backlog clears and stays small, or 0
-	// while no limit is known. It counts all tracks and their container. An encoder should follow it
-	// every second, up to its own maximum.
-	RecommendedBitsPerSecond int64
-	// UplinkBitsPerSecond is the sum over Paths. While UnackedDuration grows it is all that the uplink
-	// and the node accept, and an encoder catches up only at a bitrate below it.
-	UplinkBitsPerSecond int64
-	// Paths has an entry for each of Config.Interfaces, or one for the system's route.
-	Paths []PathStatus
-	// LastError is the latest failure since the last progress, or nil.
-	LastError error
-	// DiskError is set while the spool or overflow directory cannot be written. The Publisher then
-	// keeps up to DefaultMaxBufferBytes in memory, and tries the directory again every second.
-	DiskError error
-	// HasSpoolGap reports that the previous Publisher of the spool directory stopped with a DiskError,
-	// so what it held in memory is lost. This one delivers the spool, and then starts a new session.
-	HasSpoolGap bool
-	// RecoveredBytes counts the bytes, acked or not, that earlier Publishers wrote to the spool directory
-	// without ending the stream. RepeatedBytes of them are a prefix of PublisherOptions.Input.
-	RecoveredBytes, RepeatedBytes int64
-}
-
-// writeMark says that the bytes below end, back to the previous mark, were written at writtenAt, by clock.Read.
-type writeMark struct {
-	end       position
-	writtenAt time.Time
-}
 
 // Publisher appends one session to a stream. It keeps every chunk until it is acked, and resends
 // from the committed offset after each reconnect. It is safe for concurrent use.
@@ -381,21 +267,6 @@ func (p *Publisher) Done() <-chan struct{} { return p.ctx.Done() }
 // Err returns why the Publisher stopped, or nil while it runs.
 func (p *Publisher) Err() error { return context.Cause(p.ctx) }
 
-// GetStatus returns the current state.
-func (p *Publisher) GetStatus() PublisherStatus {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	status := p.status
-	status.AckedOffset, status.UnackedBytes, status.IsBufferFull = p.session.AckedOffset, p.countUnackedBytes(), p.isBufferFull()
-	status.UnackedDuration, status.Paths = p.getUnackedDuration(), p.listPaths()
-	liveBytes, liveDelay := p.getLiveBacklog()
-	status.LiveDelay, status.IsBacklogFull, status.RecommendedBitsPerSecond = liveDelay, p.isBacklogFull(), p.advisor.RecommendBitrate(liveBytes, liveDelay)
-	for _, path := range status.Paths {
-		status.UplinkBitsPerSecond += path.BitsPerSecond
-	}
-	return status
-}
-
 func (p *Publisher) isEnded() bool { return errors.Is(p.Err(), errEnded) }
 
 func (p *Publisher) acquireWriteSlot(ctx context.Context) error {
@@ -451,53 +322,7 @@ func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBl
 	}
 }
 
-func (p *Publisher) recordWrite(chunk protocol.Chunk) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	end, now := chunk.End(), clock.Read()
-	p.recordNewInput(chunk.ChunkHeader)
-	if p.planner != nil {
-		p.planner.RecordWrite(chunk)
-	}
-	p.writtenPosition = end
-	p.updateSendablePosition()
-	if p.spool != nil || p.overflow != nil && p.store.CountMemoryBytes() > overflowThresholdBytes {
-		sendWakeup(p.diskRequests)
-	}
-	if last := len(p.writeMarks) - 1; last >= 0 && now.Sub(p.writeMarks[last].writtenAt) < writeMarkInterval {
-		p.writeMarks[last].end = end
-	} else {
-		p.writeMarks = append(p.writeMarks, writeMark{end, now})
-	}
-	p.announceWork()
-}
-
-func (p *Publisher) enforceTimeout() {
-	getStallStart := func() time.Time {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		return cmp.Or(p.stalledSince, time.Now())
-	}
-	defer watchTimeout(p.options.Timeout, getStallStart, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.stop(newNoProgressError(p.options.Timeout, p.status.LastError))
-	})()
-	<-p.Done()
-}
-
 // The remaining methods require the mutex.
-
-func (p *Publisher) countUnackedBytes() int64 {
-	return int64(p.writtenPosition - p.session.AckedPosition)
-}
-
-func (p *Publisher) getUnackedDuration() time.Duration {
-	if len(p.writeMarks) == 0 {
-		return 0
-	}
-	return clock.MeasureAge(p.writeMarks[0].writtenAt)
-}
 
 // isSessionUnused reports that no unacked chunk was sent in this session. None is until a Resume.
 func (p *Publisher) isSessionUnused() bool { return !p.session.HasResumed || p.isSpooledSessionIdle }
@@ -505,71 +330,11 @@ func (p *Publisher) isSessionUnused() bool { return !p.session.HasResumed || p.i
 // hasConnected reports whether this Publisher, as opposed to its session, has received a Resume.
 func (p *Publisher) hasConnected() bool { return p.status.LastResume != ResumeEvent{} }
 
-func (p *Publisher) isBufferFull() bool {
-	return p.countUnackedBytes() >= p.options.MaxBufferBytes || p.store.Disk != nil && p.store.CountMemoryBytes() >= p.maxMemoryBytes
-}
-
-func (p *Publisher) isBacklogFull() bool {
-	if p.options.MaxBacklog == 0 {
-		return false
-	}
-	byteCount, age := p.getLiveBacklog()
-	return p.advisor.IsBacklogFull(byteCount, age, p.options.MaxBacklog)
-}
-
 func (p *Publisher) announceWork() {
 	p.updateStall()
 	if p.current != nil {
 		p.current.handleWork()
 	}
-}
-
-func (p *Publisher) updateStall() {
-	if p.status.IsConnected && p.countUnackedBytes() == 0 && !p.isEnding {
-		p.stalledSince, p.status.LastError = time.Time{}, nil
-	} else if p.stalledSince.IsZero() {
-		p.stalledSince = time.Now()
-	}
-}
-
-// recordPartialChunk counts byteCount bytes of the first unacked chunk as progress, unless a node had as many before.
-func (p *Publisher) recordPartialChunk(byteCount int) {
-	if received := p.session.AckedPosition + position(byteCount); byteCount > 0 && received > p.receivedPosition {
-		p.receivedPosition, p.stalledSince = received, time.Now()
-	}
-}
-
-// checkAck rejects an offset that would leave a gap or skip bytes.
-func (p *Publisher) checkAck(committed protocol.Offset) error {
-	if committed < p.session.AckedOffset {
-		return protocol.Errorf(protocol.CodeDataLoss, "committed_offset=%d is below acked_offset=%d", committed, p.session.AckedOffset)
-	}
-	if written := p.session.AckedOffset + protocol.Offset(p.countUnackedBytes()); committed > written {
-		return protocol.Errorf(protocol.CodeBadOffset, "committed_offset=%d is above written_offset=%d", committed, written)
-	}
-	return nil
-}
-
-// applyAck requires an offset above the acked one that passed checkAck.
-func (p *Publisher) applyAck(committed protocol.Offset) {
-	ackedBytes, livePosition := committed-p.session.AckedOffset, p.getLivePosition()
-	p.session.AckedOffset = committed
-	p.session.AckedPosition += ackedBytes
-	p.status.AckedBytes += int64(ackedBytes)
-	p.activeAt = time.Now()
-	p.recordLiveProgress(livePosition)
-	p.store.ReleaseChunks(p.session)
-	sendWakeup(p.ackWakeups)
-	for len(p.writeMarks) > 0 && p.writeMarks[0].end <= p.session.AckedPosition {
-		p.writeMarks = p.writeMarks[1:]
-	}
-	p.recordProgress()
-}
-
-func (p *Publisher) recordProgress() {
-	p.stalledSince, p.status.LastError = time.Time{}, nil
-	p.updateStall()
-	p.wakeWaiters()
 }
 
 func (p *Publisher) wakeWaiters() {
