@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/client/internal/spool"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -143,6 +144,7 @@ func TestSpoolOpensOnAFullDisk(t *testing.T) {
 
 // Each chunk is its own index, so the log shows any that is lost, repeated or in the wrong session.
 func TestRandomDiskFaultsAndCrashesHideNoGap(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for seed := range uint64(60) {
 		synctest.Test(t, func(t *testing.T) {
 			cluster, random := newFakeCluster(t, 1), rand.New(rand.NewPCG(seed, 0))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/client/internal/spool"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func newFileSystemWithChunkSync(syncChunkFile func() error) spool.FileSystem {
@@ -27,6 +28,7 @@ func newFileSystemWithChunkSync(syncChunkFile func() error) spool.FileSystem {
 }
 
 func TestSpoolCarries60FPSAndAudioAt20MillisecondsPerSync(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		const syncDuration, framesPerSecond, frameBytes, frameCount = 20 * time.Millisecond, 60 + 47, 7000, 1500
 		publisher := cluster.openSpoolPublisher(newFileSystemWithChunkSync(func() error { return clock.Wait(context.Background(), syncDuration) }), t.TempDir())

@@ -13,11 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // e2e/frames_test.go publishes to a cluster.
 
 func TestBindingsHaveTheWholeAPI(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	directory := t.TempDir()
 	output, err := exec.CommandContext(t.Context(), "go", "tool", "gobind", "-lang=go,java,objc", "-javapkg=live.covey.baton", "-prefix=Baton", "-outdir", directory, ".").CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -39,6 +41,7 @@ func TestBindingsHaveTheWholeAPI(t *testing.T) {
 
 // gomobile itself needs the Android NDK or Xcode.
 func TestPackageCompilesForPhones(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, system := range []string{"android", "ios"} {
 		command := exec.CommandContext(t.Context(), "go", "build", ".")
 		command.Env = append(os.Environ(), "GOOS="+system, "GOARCH=arm64", "CGO_ENABLED=0", "GOFLAGS=")

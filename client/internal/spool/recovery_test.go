@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -60,6 +61,7 @@ func TestSpoolReportsCorruptionBeforeTheLastRecord(t *testing.T) {
 }
 
 func TestSpoolRefusesAnotherStreamVersionOrProcess(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	directory := createSpool(t, nil)
 	_, err := openSpool(OSFileSystem, directory, "sports")

@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -176,6 +177,9 @@ func TestConfirmedRevocationsHoldUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			if seed > 1 {
+				testenv.SkipSlowTest(t)
+			}
 			t.Parallel()
 			c := newClusterWithMap(t, seed, world.NewMap(3+int(seed%3), 2-int(seed/3%2), testShardCount))
 			require.NoError(t, c.startRevocation(c.Nodes[0], "first")())

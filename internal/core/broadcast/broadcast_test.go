@@ -15,6 +15,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -66,6 +67,7 @@ func TestListingOfAnHourReadsTheSameEntriesWithTenTimesTheHistory(t *testing.T) 
 }
 
 func TestSearchContinuesPastItsScanLimit(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := newCluster(t, 3, false)
 	for index := range int64(8200) {
 		c.importBroadcast(fmt.Sprintf("s%05d", index), 1+index, 1+index)
@@ -139,6 +141,7 @@ func TestStreamWithoutAHistoryIsIndexedAndDatedByItsFirstSegment(t *testing.T) {
 }
 
 func TestEventsOfAStormDelayNoAck(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const streamCount = 300
 	measureAckDelay := func(hasReceiver bool, receiverLatency time.Duration) time.Duration {
 		c := newCluster(t, 5, hasReceiver)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/broadcast"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -41,10 +42,12 @@ func measureHealthyDelay(t *testing.T, startDelay time.Duration) (maxDelay time.
 }
 
 func TestRetriesOfHangingStreamsDelayNoOthers(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	require.Less(t, measureHealthyDelay(t, 90*time.Second), time.Second)
 }
 
 func TestBurstOfHangingStreamsDelaysLaterEventsByOneTimeout(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	require.Less(t, measureHealthyDelay(t, 5*time.Second), 16*time.Second)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -23,6 +24,7 @@ const (
 )
 
 func TestOverloadRefusesOnlyNewSessions(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := startThreeSites(t, 100, roundTrip)
 	established := c.establishStreams(c.Nodes[0], 50)
 	excess := c.offerStreams(c.Nodes[0], 400, burstInterval, 0)

@@ -5,9 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func TestCopiesMoveAwayFromSlowLinks(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	c := startRegions(t, 1, 1)
 	for _, node := range c.Nodes {
@@ -28,6 +31,7 @@ func TestCopiesMoveAwayFromSlowLinks(t *testing.T) {
 }
 
 func TestThirdCopiesTrailOnASlowUplinkAndCatchUpWithoutRepair(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	c := startRegions(t, 1, 1)
 	c.establishStreams(c.Nodes[0], 40)

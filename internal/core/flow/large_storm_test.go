@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // The 36 nodes of one region fail at once, with 144 streams.
 func TestStormOn180NodesDelaysNoAckByTwoSeconds(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	c := startRegions(t, 1, 12)
 	for _, node := range c.Nodes {
@@ -30,6 +32,7 @@ func TestStormOn180NodesDelaysNoAckByTwoSeconds(t *testing.T) {
 
 // The owner's uplink carries the commit copies of its 40 streams with 10% to spare.
 func TestStreamsOfASlowServerKeepUp(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	c := startRegions(t, 1, 1)
 	c.establishStreams(c.Nodes[0], 40)

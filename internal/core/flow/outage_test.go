@@ -7,10 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // The disks carry the commit copies of all streams, but not all third copies.
 func TestStreamKeepsItsShareAfterAnOutageOfItsUplink(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, outage := range []time.Duration{time.Second, 8 * time.Second} {
 		t.Run(fmt.Sprint(outage), func(t *testing.T) {
 			t.Parallel()
@@ -36,6 +39,7 @@ func TestStreamKeepsItsShareAfterAnOutageOfItsUplink(t *testing.T) {
 
 // The owner's uplink carries the commit copies of its 40 streams with 25% to spare. No encoder pauses.
 func TestNoStreamFallsBehindWhileCommitCopiesFit(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	c := startRegions(t, 1, 1)
 	c.establishStreams(c.Nodes[0], 40)
@@ -53,6 +57,7 @@ func TestNoStreamFallsBehindWhileCommitCopiesFit(t *testing.T) {
 
 // Three copies of every stream fill 88% of the links, which are nearly closed for 5 s.
 func TestBacklogShrinksAfterACutOfAllLinks(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	const seedCount = 5
 	var totalBacklog time.Duration

@@ -8,11 +8,13 @@ import (
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 const repairedBytesCounter = "baton_repaired_bytes_total"
 
 func TestRepairUsesSpareCapacityWithoutDelayingAcks(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const capacity, liveCount, recordedCount, maxDelayIncrease = 40, 6, 30, 100 * time.Millisecond
 	for name, getBottleneck := range map[string]func(*world.Node) *world.Bandwidth{
 		"downlink": func(node *world.Node) *world.Bandwidth { return &node.ReceiveBandwidth },
@@ -53,6 +55,7 @@ func TestRepairUsesSpareCapacityWithoutDelayingAcks(t *testing.T) {
 }
 
 func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	c := startRegions(t, 1, 1)
 	c.establishStreams(c.Nodes[0], 40)
@@ -78,6 +81,7 @@ func TestCopiesThatTrailPastARollDoNotDelayAcks(t *testing.T) {
 }
 
 func TestRepairOfTrailingCopiesStartsWithinSixMinutesAndDelaysNoAck(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	c := startRegions(t, 1, 1)
 	c.establishStreams(c.Nodes[0], 40)

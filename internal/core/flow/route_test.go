@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // The links and disks are unlimited, so sending less gains nothing.
 func TestLongerRoutesAreNoQueue(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, added := range []time.Duration{50 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(fmt.Sprint(added), func(t *testing.T) {
 			const roundTrip = 80 * time.Millisecond

@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // Each refused encoder returns every 10 s, without a backlog.
 func TestSustainedOverloadDoesNotDelayEstablishedStreams(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const capacity = 100
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // listFewestHolders returns the nodes that store the acked chunk of s with the fewest copies.
@@ -30,6 +31,7 @@ func (c *cluster) listFewestHolders(s *stream) (fewest []*world.Node) {
 
 // Only the uplink of the owner is full, so the second replica could supply the copy.
 func TestRepairCompletesAThirdCopyBehindItsOwnersFullUplink(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := startRegions(t, 1, 1)
 	ended := c.establishStreams(c.Nodes[0], 40)[0]
 	c.Nodes[0].SendBandwidth.BytesPerSecond = 42 * streamRate

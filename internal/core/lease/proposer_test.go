@@ -8,6 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -177,6 +178,7 @@ func TestAcceptorWithFailedStoreStopsVoting(t *testing.T) {
 }
 
 func TestAcceptorWithStalledDiskBoundsItsWrites(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := newCluster(t, 3)
 	c.GetNode(nodeA).Disk.RegisterSyncLatency = time.Minute
 	c.writeStreams(1, maxPendingWrites+10, 1)

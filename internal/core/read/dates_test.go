@@ -13,6 +13,7 @@ import (
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -111,6 +112,7 @@ func (r *recorder) dropRemoteAppends() {
 }
 
 func TestTimesFollowACameraWhoseClockIsOff(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for percent, maxLag := range map[time.Duration]time.Duration{-16: maxTimeLag, -2: maxTimeLag, 0: 0, 2: 0, 15: 0} {
 		t.Run(fmt.Sprint(int(percent)), func(t *testing.T) {
 			r := startRecorder(startCluster(t, 1))

@@ -13,6 +13,7 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -168,6 +169,7 @@ func TestFollowersReplaceAFailedUpstream(t *testing.T) {
 }
 
 func TestFollowersSurviveLostAndReorderedMessages(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	runSeeds(t, 2, followWithMessageLoss)
 }
 

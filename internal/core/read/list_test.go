@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -32,6 +33,7 @@ func TestListDoesNotWaitForAnUnreachableNode(t *testing.T) {
 }
 
 func TestListSearchesAndPagesFortyThousandStreams(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := startCluster(t, 4)
 	all, owned := []protocol.LiveStream{}, make([][]protocol.LiveStream, len(c.Nodes))
 	for index := range 40_000 {

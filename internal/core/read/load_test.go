@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -78,6 +79,7 @@ func (c *cluster) recordChunks(stream string, lengths []int) *publisher {
 }
 
 func TestBusyNodesThatRelayForEachOtherDoNotDeadlock(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const streamCount = 400
 	c := startCluster(t, 4)
 	var publishers []*publisher
@@ -94,6 +96,7 @@ func TestBusyNodesThatRelayForEachOtherDoNotDeadlock(t *testing.T) {
 }
 
 func TestSaturatedLinkCarriesFewDuplicateReplies(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const rangeBytes, readerCount = 1_000_000, 150
 	const linkBytesPerSecond = 100_000_000 / 8
 	c := startCluster(t, 1)
@@ -108,6 +111,7 @@ func TestSaturatedLinkCarriesFewDuplicateReplies(t *testing.T) {
 }
 
 func TestEveryColdReadAdvancesOnSaturatedDisks(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, readerNodeCount := range []int{1, 8} {
 		t.Run(fmt.Sprint(readerNodeCount), func(t *testing.T) {
 			const rangeBytes, readerCount, diskBytesPerSecond = 1 << 20, 200, 12 << 20
@@ -128,6 +132,7 @@ func TestEveryColdReadAdvancesOnSaturatedDisks(t *testing.T) {
 }
 
 func TestReadAheadServesFastAndSlowReadersWithoutWaste(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const fastBytes, slowBytes, slowReaderCount = 200 << 20, 4 << 20, 20
 	c := startCluster(t, 1)
 	c.recordChunks(streamName, slices.Repeat([]int{32 << 10}, (fastBytes+slowReaderCount*slowBytes)/(32<<10)))
@@ -158,6 +163,7 @@ func TestReadAheadDoesNotRepeatLargeChunks(t *testing.T) {
 }
 
 func TestRepliesToCanceledFetchesDoNotTimeOutASlowLink(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const rangeBytes, readerCount, linkBytesPerSecond = 28 * 75_000, 84, 15_000_000 / 8
 	c := startCluster(t, 4)
 	c.recordChunks(streamName, slices.Repeat([]int{75_000}, 28*readerCount))

@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
 func TestEveryReadAdvancesOnASaturatedUplink(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const rangeBytes, readerCount, uplinkBytesPerSecond = 28 * 75_000, 160, 15_000_000
 	c := startCluster(t, 4)
 	c.recordChunks(streamName, slices.Repeat([]int{75_000}, 28*readerCount))

@@ -15,6 +15,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -100,6 +101,7 @@ func TestReadSpansDescriptorPages(t *testing.T) {
 }
 
 func TestSerialReadOfSmallSegmentsOverlapsItsRoundTrips(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := startCluster(t, 1)
 	segments := c.recordStream(400)
 	startedAt := c.Now()

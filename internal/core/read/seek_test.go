@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -241,6 +242,7 @@ func TestStreamWithoutTimestampsHasItsArrivalTimes(t *testing.T) {
 }
 
 func TestLookupCostIsLogarithmic(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	r := startRecorder(startCluster(t, 1))
 	roundTrips := map[int]int{}
 	for segmentCount := 1; segmentCount <= 1024; segmentCount++ {

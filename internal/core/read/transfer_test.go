@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -32,6 +33,7 @@ func TestReadFromInsideAMaximumSizeChunk(t *testing.T) {
 }
 
 func TestBulkReadsSurviveLostAndReorderedPieces(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	runSeeds(t, 2, func(t *testing.T, c *cluster) {
 		lengths := make([]int, 300)
 		for index := range lengths {

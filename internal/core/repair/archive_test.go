@@ -16,6 +16,7 @@ import (
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/node/archive/fakearchive"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -66,6 +67,7 @@ func TestTwoVerifiedCopiesStayBesideASingleSiteArchive(t *testing.T) {
 }
 
 func TestDeletionDuringAnArchiveOutage(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := newCluster(t, withArchive(false))
 	c.publishSegments(70)
 	c.waitForCopies(2)
@@ -259,6 +261,7 @@ func (a slowArchive) Read(source read.SegmentRange, maxBytes int, done func([]pr
 }
 
 func TestUploadDoesNotWaitForTheChecksOfArchivedSegments(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const archivedCount = 400
 	c := newAuditedCluster(t, archivedCount, withArchive(true), withOptions(func(options *repair.Options) { options.AuditDelay = time.Second }))
 	c.options.Repair.ArchiveEndpoint = "another address"

@@ -15,6 +15,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -74,6 +75,7 @@ func newAuditedCluster(t *testing.T, segmentCount int, edits ...func(*testCluste
 }
 
 func TestCountIsNeverZeroFromAWipeUntilItsRepair(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for index := range 3 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			c := newAuditedCluster(t, 3)

@@ -11,6 +11,7 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // bootTimes are the times until every node has heard that every other votes, and that it has finished its audit.
@@ -66,6 +67,7 @@ func bootCluster(t testing.TB, nodesPerSite int) (result bootTimes) {
 }
 
 func TestBootOfALargeClusterWaitsForNoRoutinePingAndListsNoFaults(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	result := bootCluster(t, 4)
 	require.LessOrEqual(t, result.voting, 7*time.Second)

@@ -14,6 +14,7 @@ import (
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/history"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 const auditedCopiesCounter = "baton_audited_copies_total"
@@ -108,6 +109,7 @@ func TestNodeThatLostOnlyItsChunksIsAudited(t *testing.T) {
 }
 
 func TestWipeIsRepairedWithoutInspectionsWhenItOverflowsTheQueue(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const streamCount = repair.MaxWaitingJobs + 4000
 	c := newClusterWithMap(t, world.NewMap(3, 1, 1))
 	c.addAuditedHistory(streamCount)
@@ -122,6 +124,7 @@ func TestWipeIsRepairedWithoutInspectionsWhenItOverflowsTheQueue(t *testing.T) {
 }
 
 func TestEmptyNodeCopiesEachLargeShardOnceAndSurvivesTheLossOfItsSource(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const streamCount = 4000
 	for _, losesSource := range []bool{false, true} {
 		t.Run(fmt.Sprintf("loses_source=%t", losesSource), func(t *testing.T) {
@@ -147,6 +150,7 @@ func TestEmptyNodeCopiesEachLargeShardOnceAndSurvivesTheLossOfItsSource(t *testi
 }
 
 func TestDeletionDoesNotWaitBehindTheExpiryOfHistory(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const streamCount = 12_000
 	c := newClusterWithMap(t, world.NewMap(3, 1, 1), withOptions(func(options *repair.Options) { options.Retention.MaxAge = 30 * time.Minute }))
 	c.publishSegments(1)
@@ -174,6 +178,7 @@ func TestScrubContinuesAfterARestart(t *testing.T) {
 
 // The faults are more than the fault model allows, so some segments may never be repaired.
 func TestZeroCountAndEraseCheckMatchTheDisksUnderRandomFaults(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, siteCount := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(siteCount), func(t *testing.T) {
 			c := newClusterWithMap(t, world.NewMap(siteCount, 1, 4), withOptions(func(options *repair.Options) {

@@ -11,6 +11,7 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func setShortAge(options *engine.Options) { options.Repair.Retention.MaxAge = 10 * time.Second }
@@ -31,6 +32,7 @@ func (c *testCluster) findCoordinator() *world.Node {
 }
 
 func TestSettingsOfOneNodeDeleteNothingThatTheOthersKeep(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, test := range map[string]struct {
 		shared            func(*testCluster)
 		override          func(*engine.Options)

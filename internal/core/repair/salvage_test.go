@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // forceDeclaration also unblocks repair, and returns the count of the salvage requests that are sent from then on.
@@ -64,6 +65,7 @@ var lastCopyFaults = map[string]struct {
 }
 
 func TestLastCopyIsSalvagedFromADeclaredNode(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, test := range lastCopyFaults {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterWithMap(t, world.NewMap(test.siteCount, 1, 2), withoutScrubber())

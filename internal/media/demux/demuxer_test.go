@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -37,6 +38,9 @@ func remultiplex(frames []demux.Frame) (data []byte) {
 func TestEverySampleKeepsItsPicturesAndGetsIncreasingTimes(t *testing.T) {
 	for name, sample := range mediatest.Samples {
 		t.Run(name, func(t *testing.T) {
+			if name != "regular" {
+				testenv.SkipSlowTest(t)
+			}
 			t.Parallel()
 			input := sample.Encode(t)
 			output := remultiplex(demultiplex(t, mediatest.SplitLog(t, input)))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -37,6 +38,9 @@ func TestEveryCodecDecodesFrameForFrame(t *testing.T) {
 		"multitrack video":            h264Options + "-map 0 -s:v:1 80x48 " + aacOptions,
 	} {
 		runParallel(t, name, func(t *testing.T) {
+			if name != "H.265" {
+				testenv.SkipSlowTest(t)
+			}
 			tags := encodeTags(t, options)
 			output := remuxTags(t, tags)
 			requireEqualFrames(t, hashTags(t, tags), output)
@@ -54,6 +58,7 @@ func TestMPEG4Part2DecodesFrameForFrame(t *testing.T) {
 
 // ffmpeg has no H.266 encoder of its own, so the source is a sample in the mp4ff module.
 func TestH266DecodesFrameForFrame(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	moduleDirectory, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/Eyevinn/mp4ff").Output()
 	require.NoError(t, err)
@@ -64,6 +69,7 @@ func TestH266DecodesFrameForFrame(t *testing.T) {
 
 // ffmpeg encodes only AAC-LC, so other configurations are written for frames that are valid in both.
 func TestAACConfigurationsDecodeFrameForFrame(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for name, test := range map[string]struct{ options, record string }{
 		"Main":                               {"-ac 2", "\x09\x90"},
@@ -83,6 +89,7 @@ func TestAACConfigurationsDecodeFrameForFrame(t *testing.T) {
 }
 
 func TestDecodingCanStartAtEveryRandomAccessPoint(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for name, options := range map[string]string{
 		"H.264":                h264Options,
@@ -115,6 +122,7 @@ func TestDecodingCanStartAtEveryRandomAccessPoint(t *testing.T) {
 }
 
 func TestConfigurationChangesInMidStream(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for name, changeMilliseconds := range map[string]uint32{"after the start": 3000, "while the start is queued": 120} {
 		runParallel(t, name, func(t *testing.T) {
@@ -170,6 +178,7 @@ func requireRefusal(t *testing.T, tags []Tag, expected string) {
 }
 
 func TestCodecWithoutAMappingIsRefusedBeforeAnyOutput(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for expected, options := range map[string]string{
 		"AV1":                            aacOptions + "-map 0 -c:v libaom-av1 -cpu-used 8 -usage realtime",

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -103,6 +104,7 @@ var encoderVariantsByName = map[string]func([]Tag) []Tag{
 }
 
 func TestEncoderVariantsDecodeFrameForFrame(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	// Every frame has an SEI and several slices, each with a length that fits in 1 byte.
 	const options = h264Options + aacOptions + "-x264-params slice-max-size=200:qpmin=30:nal-hrd=vbr -b:v 200k -maxrate 200k -bufsize 200k"
@@ -202,6 +204,7 @@ func TestWarningsGrowLogarithmically(t *testing.T) {
 }
 
 func TestProgramListsATrackFromItsFirstFrame(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		edit                func([]Tag) []Tag

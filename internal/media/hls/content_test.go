@@ -144,6 +144,9 @@ func requireContinuousTimestamps(t *testing.T, file []byte, lastTicks map[uint16
 func TestEverySampleIsServedFrameForFrame(t *testing.T) {
 	for name, sample := range mediatest.Samples {
 		t.Run(name, func(t *testing.T) {
+			if name != "regular" {
+				testenv.SkipSlowTest(t)
+			}
 			t.Parallel()
 			input := sample.Encode(t)
 			expected, checked := hashFrames(t, input), [][]byte{input}
@@ -248,6 +251,7 @@ func TestParameterSetsOfAnEncoderOutlastRetention(t *testing.T) {
 }
 
 func TestSegmentWithOneTrackIsProvisionalUntilItsTimelineEnds(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, expected := range map[string]bool{"regular": false, "video-only": true, "audio-only": true, "late-undeclared-audio": false} {
 		log, _, err := publishInput(t, mediatest.Samples[name].Encode(t), true)
 		require.NoError(t, err)
@@ -267,6 +271,7 @@ func TestSegmentThatIsNotMPEGTSIsAnError(t *testing.T) {
 
 // Earlier versions split a GOP every 4.28 s, at any PES packet, and took random_access_indicator for a keyframe.
 func TestFlagsOfEarlierPublishersLoseNoFrame(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, name := range []string{"regular", "unaligned-pes", "frame-in-three-pes", "h264-sets-once"} {
 		input := mediatest.Samples[name].Encode(t)
 		expected := hashFrames(t, input)
@@ -331,6 +336,7 @@ func requireWellFormedSegments(t *testing.T, input []byte, chunkBytes uint16) {
 }
 
 func TestDamagedHeadersYieldWellFormedSegments(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	samples := listShortSamples(t)
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -343,6 +349,7 @@ func TestDamagedHeadersYieldWellFormedSegments(t *testing.T) {
 }
 
 func FuzzSegments(f *testing.F) {
+	testenv.SkipSlowTest(f)
 	for index, sample := range listShortSamples(f) {
 		f.Add(sample, uint16(index*index*index*11))
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // datedSegment has the date of a tag, or else the zero value.
@@ -108,6 +110,7 @@ func TestLivePlaylistKeepsADateAfterAShortBurst(t *testing.T) {
 }
 
 func TestListedDatesNeitherOverlapNorChange(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for seed := range uint64(20) {
 		random, group := rand.New(rand.NewPCG(seed, 0)), strings.Repeat(".", 1+int(seed%4))+"K"
 		log := new(memoryLog).applyWithTimes("D"+strings.Repeat(group, 8), frameDuration)

@@ -18,6 +18,7 @@ import (
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -166,6 +167,7 @@ func pauseAudio(input []byte, startSeconds, endSeconds float64, holdsLastPES boo
 }
 
 func TestAudioThatIsHeldDuringAPauseLeavesItsSilence(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const segmentFrameCount = 2 * 48000 / 1024
 	for endSeconds := 6.0; endSeconds < 10; endSeconds += 0.3 {
 		log, _, err := publishInput(t, pauseAudio(mediatest.Samples["regular"].Encode(t), 2.5, endSeconds, true), true)
@@ -247,6 +249,7 @@ func (l distantLog) ListSealedSegments(ctx context.Context, snapshot read.Snapsh
 }
 
 func TestSearchForAnAbsentTrackTakesNoRoundTripPerConnection(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const connectionCount = 40
 	log := publishConnections(t, new(memoryLog), slices.Repeat([]string{"video-only"}, connectionCount)...)
 	segments, _ := downloadReplay(t, log)

@@ -37,6 +37,7 @@ func listAudioGaps(data []byte) (gaps []int64) {
 }
 
 func TestHeldAudioDoesNotOverlapTheSilence(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, keyframeInterval := range []int{25, 50, 200} {
 		input := encodeInput(t, 80, keyframeInterval)
 		for _, endSeconds := range []float64{6, 6.7, 7.1, 7.4, 7.7, 8.5, 9.3, 13, 15.2, 17.3, 20, 30, 72, 100} {

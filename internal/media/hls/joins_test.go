@@ -8,9 +8,11 @@ import (
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func TestReplayOfTwoSessionsHasNoUnmarkedCounterJump(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, sample := range mediatest.Samples {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

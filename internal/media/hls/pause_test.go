@@ -16,6 +16,7 @@ import (
 )
 
 func TestVideoPauseDecodesWithoutErrorsFromEverySegment(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, name := range []string{"video-pauses-in-gop", "video-pauses-in-b-frames", "h265-pauses-after-idr", "h265-pauses-in-open-gop", "sets-once-and-pause"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +60,7 @@ func holdFrames(input []byte, frameCount int) []byte {
 }
 
 func TestFramesThatAreHeldDuringAPauseFollowItsFiller(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, name := range []string{"video-pauses-in-gop", "video-pauses-in-b-frames"} {
 		for _, frameCount := range []int{1, 10, 40} {
 			input := holdFrames(mediatest.Samples[name].Encode(t), frameCount)
@@ -84,6 +86,7 @@ func TestOneSegmentSpansAVideoPauseInAnOpenGOP(t *testing.T) {
 }
 
 func TestPauseInAGroupThatCannotBeRepeatedLeavesNoSegmentWithoutVideo(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, options := range []string{"-g 50 -bf 2 -x264-params open-gop=1", "-g 250 -b:v 20M -maxrate 20M -bufsize 2M -nal-hrd cbr"} {
 		_, files := downloadReplay(t, publishVideoPause(t, options))
 		for index, file := range files {

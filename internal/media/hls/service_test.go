@@ -16,6 +16,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -167,6 +168,7 @@ func TestNewSessionKeepsTheLastSegmentListed(t *testing.T) {
 }
 
 func TestPlaylistsDependOnlyOnTheLogAndNeverGoBack(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	synctest.Test(t, func(t *testing.T) {
 		const steps = "........................KKKKKKss||||dDE"
 		for seed := range uint64(8) {

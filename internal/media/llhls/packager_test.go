@@ -16,6 +16,7 @@ import (
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -42,6 +43,9 @@ func TestSegmentsHaveEveryFrameWhereverANodeStarts(t *testing.T) {
 		"regular", "video-only", "audio-only", "h265-open-gop", "two-audio-tracks", "constant-mux-rate", "timestamp-wrap", "jump-ahead-in-gop", "frame-in-three-pes", "m2ts",
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "regular" {
+				testenv.SkipSlowTest(t)
+			}
 			t.Parallel()
 			input := mediatest.Samples[name].Encode(t)
 			chunks := mediatest.SplitLog(t, input)
@@ -65,6 +69,7 @@ func TestSegmentsHaveEveryFrameWhereverANodeStarts(t *testing.T) {
 
 // A packager without an earlier audio format is that of a node which finds the earlier audio trimmed.
 func TestURLHasTheSameBytesWhereverANodeStarts(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	fileNames := regexp.MustCompile(`(?:init|part|segment)-[^?]+`)
 	for _, name := range []string{"audio-pauses", "late-declared-audio", "late-undeclared-audio"} {
 		t.Run(name, func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/flv"
 	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -54,6 +55,7 @@ func sendChunks(t *testing.T, chunks []protocol.Chunk) (file []byte, declaresAud
 }
 
 func TestSenderCarriesAndDeclaresOnlyDecodableAudio(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for options, trackCount := range map[string]int{
 		"-c:a mp2":                  1,
 		"-c:a libmp3lame":           2,

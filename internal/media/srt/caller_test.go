@@ -87,6 +87,7 @@ func TestTakeoverIsCanceledOnlyIfTheCallerStoppedWaiting(t *testing.T) {
 }
 
 func TestPayloadsNeedNotHoldWholePackets(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	input := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 30, 25))
 	for _, payloadBytes := range []int{187, 1000, 1456} {

@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // The relay changes the version in the handshake of the installed libsrt, whose flags are those of 1.4.1.
 func TestLibsrtWithTheVersionOfGosrtLosesNothingInAnOutage(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	const outageStartPacket, outageDuration = 100, 3 * time.Second
 	// extensionHeader has the type and length of HSREQ, and the first bytes of version 1.x.

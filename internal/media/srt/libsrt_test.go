@@ -57,6 +57,7 @@ func TestLibsrtDeliversEverythingOverALossyLinkWithKeyRefreshes(t *testing.T) {
 }
 
 func TestLibsrtDeliversEverythingAcrossReorderingAndAnOutageLongerThanTheLatency(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	const outageStartPacket, faultEndPacket = 200, 900
 	address, recorder := startListener(t, "")
@@ -78,6 +79,7 @@ func TestLibsrtDeliversEverythingAcrossReorderingAndAnOutageLongerThanTheLatency
 }
 
 func TestLibsrtResumesAfterBackpressureLongerThanTheLatency(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	address, recorder := startListener(t, "")
 	// The 24,000 packets exceed maxBufferedPackets plus libsrt's send buffer.

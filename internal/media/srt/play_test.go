@@ -72,6 +72,7 @@ func receiveWithLibsrt(t *testing.T, frameCount int, isDropped func(datagram []b
 }
 
 func TestLibsrtReceivesEveryFrameOverALossyLink(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	const frameCount = 75
 	frames, _ := receiveWithLibsrt(t, frameCount, func(datagram []byte) bool {
@@ -82,6 +83,7 @@ func TestLibsrtReceivesEveryFrameOverALossyLink(t *testing.T) {
 }
 
 func TestReaderThatAcknowledgesNothingForAWhileSkipsToAKeyframe(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	getOutageStart := sync.OnceValue(time.Now)
 	frames, skipCount := receiveWithLibsrt(t, 225, func(datagram []byte) bool {

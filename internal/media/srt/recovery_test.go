@@ -75,6 +75,7 @@ func sendWithoutLastPackets(t *testing.T, urlOptions string) (input []byte, deli
 }
 
 func TestCallerThatClosesEarlyLosesOnlyUndeliveredPackets(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	input, deliveredBytes, stored := sendWithoutLastPackets(t, "&linger=10")
 	require.True(t, bytes.Equal(input[:deliveredBytes], stored), "expected %d bytes, actual %d", deliveredBytes, len(stored))

@@ -17,6 +17,7 @@ import (
 
 // The real store verifies each signature, and tolerates clusterOffset. A proxy in front of it requires the cluster's time.
 func TestNodeWithAWrongClockSignsWithTheClusterTime(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	const clusterOffset = -10 * time.Minute
 	getClusterTime := func() time.Time { return time.Now().Add(clusterOffset) }

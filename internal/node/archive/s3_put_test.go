@@ -63,6 +63,7 @@ func uploadPayload(t *testing.T, store ObjectStore, byteCount int) (isDownloaded
 }
 
 func TestUploadToARealStoreDownloadsNothing(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	testenv.RequireProgram(t, localstore.Program)
 	server, err := localstore.Start(t.Context(), t.TempDir())

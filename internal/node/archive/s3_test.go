@@ -15,6 +15,7 @@ import (
 )
 
 func TestIterationFindsTheFirstObjectOfEachStream(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	testenv.RequireProgram(t, localstore.Program)
 	server, err := localstore.Start(t.Context(), t.TempDir())
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -43,6 +44,7 @@ func populateStore(t *testing.T) (*faultFS, map[record.SegmentKey][]protocol.Chu
 }
 
 func TestBitFlipCostsAtMostOneChunk(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	image, segments := populateStore(t)
 	for fileIndex, path := range findFiles(t, image, "/data", "") {

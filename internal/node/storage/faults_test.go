@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -241,6 +242,7 @@ func TestCommitIntervalAndSyncDelay(t *testing.T) {
 }
 
 func TestCrashAtEveryStepOfDeletionAndCompaction(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	files := newFaultFS()
 	store := openTestStore(t, files)

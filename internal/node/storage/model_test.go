@@ -15,6 +15,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -46,6 +47,9 @@ func TestStoresMatchModel(t *testing.T) {
 	t.Parallel()
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			if seed > 1 {
+				testenv.SkipSlowTest(t)
+			}
 			t.Parallel()
 			model := &storeModel{t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), files: newFaultFS(), registerStates: []map[string]string{{}}}
 			for segment := range model.allowed {

@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // A crash that is taken for corruption would empty the registers.
 func TestRegistersSurviveCrashBeforeEverySync(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	type crashImage struct {
 		files      *faultFS

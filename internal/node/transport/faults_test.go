@@ -9,6 +9,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/testkit/faults"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func (n *testNode) blockFrom(peers ...topology.NodeID) {
@@ -37,6 +38,7 @@ func TestInjectedDelayAppliesToDialsAndOutlivesTheSender(t *testing.T) {
 }
 
 func TestBlockedDirectionResumesWithoutLoss(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	sender, receiver := newPair(t, withFaults)
 	startWithOneDialer(sender, receiver)

@@ -7,9 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func TestIdleLaneClosesAndReopensWithoutLossOrDisconnect(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	sender, receiver := newPair(t)
 	sender.idleTimeout = 10 * time.Millisecond

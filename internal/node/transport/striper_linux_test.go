@@ -13,6 +13,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/internal/testkit/packetnet"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 const testDelay = 10 * time.Millisecond
@@ -71,6 +72,7 @@ func TestOnlyABacklogOpensTheFixedNumberOfConnections(t *testing.T) {
 }
 
 func TestLinkClosesUnusedConnectionsAndThenItself(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	sender, receiver := newPacketPair(t, "reno", packetnet.Path{Delay: testDelay})
 	sender.idleTimeout = 10 * observationPeriod

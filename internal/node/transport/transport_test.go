@@ -14,6 +14,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 type echoRequest struct {
@@ -62,6 +63,7 @@ func TestNodeMissingFromMapGetsRepliesOnAnotherLane(t *testing.T) {
 }
 
 func TestSimultaneousStartLeavesOneConnectionPerPair(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	cluster := newTestCluster(t)
 	var nodes []*testNode

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/testkit/sim"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // runEventScript uses five sites, of which a is the coordinator, and a broadcast timeout of a minute.
@@ -151,6 +152,7 @@ func TestEventsOutliveEveryNodeThatRecordedThem(t *testing.T) {
 }
 
 func TestReceiverThatIsDownForAnHourGetsEveryEvent(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	runEventScript(t, "stop-receiver"+repeatSteps(30, func(index int) string {
 		return fmt.Sprintf(`
 			connect %[1]c => resumed=%[2]d

@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/covey-live/baton/internal/testkit/sim"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func TestSeedsWithIdlePublishersKeepThePromises(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	sim.Soak(t.Context(), sim.FirstIdleSeed, 500, func(err error) { assert.NoError(t, err) })
 }
 

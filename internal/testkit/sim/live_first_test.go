@@ -20,6 +20,7 @@ import (
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/testkit/sim/oracle"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -203,6 +204,7 @@ func (c *liveCluster) readLiveLog(log *oracle.Stream) []protocol.Chunk {
 }
 
 func TestLiveFirstSeedsKeepThePromises(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	result := Soak(t.Context(), FirstLiveSeed, 100, func(err error) { assert.NoError(t, err) })
 	for _, path := range []string{"baton_live_copied_bytes_total", "sim_live_skips", "sim_live_restarts"} {
 		require.Positive(t, result.Paths[path].SeedCount, "no seed reached %s", path)

@@ -9,10 +9,12 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // a/1 is in the nearest majority of b/1, whose rounds are four times as fast.
 func TestRequestAndNearbyReconnectDoNotStarveEachOther(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for seed := range uint64(300) {
 		require.NoError(t, recoverViolation(func() {
@@ -35,6 +37,7 @@ func TestRequestAndNearbyReconnectDoNotStarveEachOther(t *testing.T) {
 
 // Each round waits for the crashed acceptor, so the end's retry can outlast the quorum timeout of the session.
 func TestNewSessionAwaitsTheRetryOfAnEnd(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for seed := range uint64(300) {
 		state := startScript(seed, 5, "")
@@ -52,6 +55,7 @@ func TestNewSessionAwaitsTheRetryOfAnEnd(t *testing.T) {
 }
 
 func TestConcurrentKeyResetsSucceedWithOneSiteDown(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for seed := range uint64(1000) {
 		state := startScript(seed, 5, "")
@@ -76,6 +80,7 @@ func TestConcurrentKeyResetsSucceedWithOneSiteDown(t *testing.T) {
 
 // A request and a new session both have precedence, so either can preempt the proposal of the other.
 func TestRequestThatRacesWithANewSessionHasATrueOutcome(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	resultCounts := map[string]int{}
 	for seed := range uint64(400) {

@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -61,6 +62,7 @@ func pauseFollowedOwner(seed uint64) (state *scriptState, isChunkRead func() boo
 }
 
 func TestCompetingSealsKeepTheReadLag(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for seed := range uint64(400) {
 		state, isChunkRead := pauseFollowedOwner(seed)
@@ -69,6 +71,7 @@ func TestCompetingSealsKeepTheReadLag(t *testing.T) {
 }
 
 func TestConcurrentRequestsKeepTheReadLag(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for seed := range uint64(2000) {
 		state, isChunkRead := pauseFollowedOwner(seed)

@@ -8,13 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/testkit/sim"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
-// fixedSeedCount takes about 10 s of CPU.
-const fixedSeedCount = 400
+// shortSeedCount applies under -short, and is too few to reach every path.
+const fixedSeedCount, shortSeedCount = 400, 20
 
 func TestFixedSeedsKeepThePromises(t *testing.T) {
-	result := sim.Soak(t.Context(), 0, fixedSeedCount, func(err error) { assert.NoError(t, err) })
+	reportFailure := func(err error) { assert.NoError(t, err) }
+	if testing.Short() {
+		sim.Soak(t.Context(), 0, shortSeedCount, reportFailure)
+		return
+	}
+	result := sim.Soak(t.Context(), 0, fixedSeedCount, reportFailure)
 	for _, path := range []string{
 		"baton_tail_copies_total",
 		"baton_rebuilt_tails_total",
@@ -44,6 +50,7 @@ func TestSeedsThatLostACorruptedChunkKeepThePromises(t *testing.T) {
 }
 
 func TestRunIsAFunctionOfItsSeed(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for seed := range uint64(12) {
 		var digests [2][]byte
 		untraced, err := sim.Run(seed, nil)

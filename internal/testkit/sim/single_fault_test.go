@@ -9,9 +9,11 @@ import (
 
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func TestStreamsStayLiveDuringASingleFault(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const maxDelay = 1200 * time.Millisecond
 	for _, fault := range singleFaults {
 		t.Run(fault.name, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -125,6 +126,7 @@ func raceSessions(state *scriptState, duration time.Duration) {
 
 // Sites a and c change the owner within one round trip of b.
 func TestRacingHelloGetsResumeOrSessionReplaced(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		require.NoError(t, recoverViolation(func() {

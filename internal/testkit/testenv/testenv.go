@@ -1,4 +1,4 @@
-// Package testenv provides the programs that tests run.
+// Package testenv provides the programs that tests run, and skips the tests that cannot or need not run.
 package testenv
 
 import (
@@ -10,6 +10,14 @@ import (
 	"sync"
 	"testing"
 )
+
+// SkipSlowTest skips the test under -short. It is for one that takes over 1 s of CPU time, or over 4 s in all.
+func SkipSlowTest(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("-short skips slow tests")
+	}
+}
 
 // RequireProgram returns the path of an installed program. If the program is missing, the test is
 // skipped, or fails under CI=true.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 var seedCount = flag.Uint64("seeds", 12, "number of seeds of TestChangesUnderRandomFaults")
@@ -70,6 +71,7 @@ func (f *faultInjector) runChange(start func(testNode, func(error))) {
 }
 
 func TestChangesUnderRandomFaults(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
