@@ -81,6 +81,7 @@ func TestResumingSessionWithoutAMeasuredBitrateIsNotRefused(t *testing.T) {
 }
 
 func TestStallOrLatencyStepDuringARampRefusesNobody(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, applyFault := range map[string]func(*cluster){
 		"stall": func(c *cluster) {
 			for _, node := range c.Nodes {

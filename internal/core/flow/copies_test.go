@@ -64,6 +64,7 @@ func TestSaturatedCommitPathCausesNoRepeatedResends(t *testing.T) {
 }
 
 func TestFullClusterRecoversFromASlowdown(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	c := startCluster(t, 1, regionCount, 1, 1, func(a, b byte) time.Duration { return regionRoundTripsMs[a][b] * time.Millisecond })
 	setDiskCapacity := func(capacity int) {

@@ -43,6 +43,7 @@ func TestStreamsOfASlowServerKeepUp(t *testing.T) {
 
 // Its replica candidates have no other sender, so its votes alone would make them outliers, and each roll resends a window.
 func TestOwnerWithAFullUplinkMakesNoReplicaCandidateAnOutlier(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		c := startRegions(t, seed, 1)

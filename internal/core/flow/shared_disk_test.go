@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 const rollCounter, scrubbedBytesCounter = "baton_segment_rolls_total", "baton_scrubbed_bytes_total"
@@ -34,6 +35,7 @@ func startOnSharedDevice(t *testing.T, copyCount float64) (*cluster, *world.Band
 }
 
 func TestThirdCopiesYieldASharedDeviceToCommitsAndThenCatchUp(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c, device := startOnSharedDevice(t, 2.4)
 	c.RunFor(20 * time.Second)
 	require.Less(t, c.streams.getMaxAckDelay(), 500*time.Millisecond)

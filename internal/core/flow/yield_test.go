@@ -10,6 +10,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // crashDuringLateReplies delays all pongs, and crashes an owner whose encoders do not return.
@@ -41,6 +42,7 @@ func crashDuringLateReplies(t *testing.T) *cluster {
 }
 
 func TestExpiriesYieldToLateRepliesForALimitedTime(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := crashDuringLateReplies(t)
 	hasExpiry := func() bool { return c.GetCounter("baton_lease_expiries_total") > 0 }
 	require.False(t, c.RunUntil(9*time.Second, hasExpiry))

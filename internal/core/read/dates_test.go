@@ -150,6 +150,7 @@ func TestBacklogKeepsTheTimesOfItsWriteClock(t *testing.T) {
 }
 
 func TestReportedBacklogKeepsItsTimes(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	r := &recorder{cluster: startCluster(t, 1), sendsReports: true}
 	r.connectTo("a/1")
 	for _, speed := range []float64{1, 0.97, 0.5, 1, 1.03, 1.5, 1} {

@@ -132,6 +132,7 @@ func (c *cluster) findPushRoute(node topology.NodeID) (replica, relay topology.N
 }
 
 func TestFollowersReplaceAFailedUpstream(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, fail := range map[string]func(c *cluster, replica, relay topology.NodeID){
 		"crashed relay":   func(c *cluster, _, relay topology.NodeID) { c.GetNode(relay).Crash() },
 		"paused relay":    func(c *cluster, _, relay topology.NodeID) { c.GetNode(relay).Pause() },

@@ -190,6 +190,7 @@ func TestLookupsRoundToKeyframesAndSkipGaps(t *testing.T) {
 }
 
 func TestTimesSurviveRandomReconnectsAndBacklogs(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	runSeeds(t, 1, func(_ *testing.T, c *cluster) {
 		r := startRecorder(c)
 		for range 12 {

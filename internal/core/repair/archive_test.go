@@ -141,6 +141,7 @@ func (c *testCluster) removeArchiveIDs() {
 }
 
 func TestSegmentsOfAnotherStoreAreUploadedBeforeTheirCopiesAreDropped(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, isEarlierRelease := range []bool{false, true} {
 		t.Run(fmt.Sprintf("is_earlier_release=%t", isEarlierRelease), func(t *testing.T) {
 			c := newAuditedCluster(t, 3, withArchive(false))
@@ -165,6 +166,7 @@ func TestRemovingTheArchiveRestoresThreeCopies(t *testing.T) {
 }
 
 func TestSegmentThatOnlyAnotherStoreHasStaysInTheBacklog(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, isEarlierRelease := range []bool{false, true} {
 		t.Run(fmt.Sprintf("is_earlier_release=%t", isEarlierRelease), func(t *testing.T) {
 			c := newAuditedCluster(t, 1, withArchive(true))

@@ -95,6 +95,7 @@ func TestCountIsNeverZeroFromAWipeUntilItsRepair(t *testing.T) {
 }
 
 func TestCountIsNeverZeroWhileACoordinatorIsUnreachable(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for index := range 5 {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			c := newAuditedCluster(t, 3)
@@ -130,6 +131,7 @@ func TestCountIsNeverZeroAfterASealWithTwoReplicas(t *testing.T) {
 }
 
 func TestUnreadableCopyIsCountedAcrossARestartAndReplaced(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := newAuditedCluster(t, 1, withOptions(func(options *repair.Options) { options.ScrubInterval = 10 * time.Minute }))
 	c.blockRepair()
 	c.unreadableNode = c.Nodes[1]
@@ -210,6 +212,7 @@ func newThreeRegionMap() *topology.Map {
 }
 
 func TestCopiesInOneRegionAreSpreadBeforeOtherRepairs(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const segmentCount = 150
 	c := newClusterWithMap(t, newThreeRegionMap(), withOptions(func(options *repair.Options) { options.MaxBytesPerSecond = segmentBytes }))
 	c.setDisksFull(true)

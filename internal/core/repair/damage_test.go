@@ -10,9 +10,11 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func TestDamageThatAStartFindsIsCountedAndRepaired(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, damage := range map[string]func(*world.Disk, record.Descriptor){
 		"lost file": func(disk *world.Disk, sealed record.Descriptor) { disk.DiscardChunks(getKey(sealed)) },
 		"corrupt chunk": func(disk *world.Disk, sealed record.Descriptor) {

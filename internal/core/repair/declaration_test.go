@@ -14,6 +14,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/node/archive/fakearchive"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func (c *testCluster) attemptDeclaration(node *world.Node) error {
@@ -47,6 +48,7 @@ func TestTwoRebootsShowALossOnlyForARolledBackDisk(t *testing.T) {
 }
 
 func TestPeerThatMissedABootReportsOnlyARolledBackDisk(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, isRolledBack := range map[string]bool{"intact": false, "rolled back": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterWithMap(t, world.NewMap(5, 1, 2))
@@ -186,6 +188,7 @@ func TestErasedDiskIsNotRestoredWhileAnArchivedSegmentHasOneCopy(t *testing.T) {
 }
 
 func TestSecondDeclarationNeedsNoFlagOnceNothingDependsOnItsNode(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := newClusterWithMap(t, world.NewMap(7, 1, 8))
 	sealed := c.publishSegments(1)
 	c.RunFor(3 * time.Minute)

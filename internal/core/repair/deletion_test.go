@@ -13,6 +13,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -97,6 +98,7 @@ func TestStreamWithATailIsTrimmedWhileEveryDiskIsFull(t *testing.T) {
 }
 
 func TestSweepDeletesOnlyAbandonedSegments(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := newCluster(t)
 	last := c.publishSegments(60)
 	notClosed := record.SegmentID{Epoch: last.ID.Epoch + 1, Version: 1}

@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -95,6 +96,7 @@ func TestDamageBesideAnUnreachableReplicaIsRepairedWithinSeconds(t *testing.T) {
 }
 
 func TestFailedRepairOfALastCopyIsRetriedWithAShortBackoff(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, auditTime := range map[string]time.Duration{"found by an inspection": 0, "found by a scan": 3 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)

@@ -79,6 +79,7 @@ func TestNodeThatLacksTheSettingsOfOthersDeletesNothing(t *testing.T) {
 }
 
 func TestDeletionStartsOnceTheLastNodeAgrees(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for name, shared := range map[string]func(*testCluster){"retention": withMaxAge(10 * time.Second), "archive": withArchive(true)} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, shared)

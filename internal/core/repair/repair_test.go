@@ -12,6 +12,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -137,6 +138,7 @@ func TestCopiesSpreadToARegionThatReturns(t *testing.T) {
 }
 
 func TestUnreachableNodeIsReplacedOnlyAfterTheTimeout(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := newCluster(t)
 	c.publishSegments(40)
 	c.RunFor(time.Minute)
@@ -180,6 +182,7 @@ func TestRateLimitPacesCopies(t *testing.T) {
 }
 
 func TestIdleClusterInspectsNothing(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	c := newCluster(t)
 	c.publishSegments(5)
 	c.RunFor(20 * time.Minute)

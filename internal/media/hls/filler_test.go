@@ -69,6 +69,7 @@ func requireUnchangedFiles(t *testing.T, log Log, expected map[protocol.Offset][
 }
 
 func TestFinalSegmentGetsNoTrackFromTheNextBroadcast(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, name := range []string{"video-only", "audio-only"} {
 		log := publishConnections(t, new(memoryLog), name, "E")
 		final := getFinalFiles(t, log)
@@ -78,6 +79,7 @@ func TestFinalSegmentGetsNoTrackFromTheNextBroadcast(t *testing.T) {
 }
 
 func TestFinalSegmentDoesNotDependOnBytesThatRetentionRemoves(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	setsOnce, _, err := publishInput(t, mediatest.Samples["h264-sets-once"].Encode(t), false)
 	require.NoError(t, err)
 	for _, log := range []*memoryLog{setsOnce, publishConnections(t, new(memoryLog), "regular", "video-only", "E")} {
@@ -88,6 +90,7 @@ func TestFinalSegmentDoesNotDependOnBytesThatRetentionRemoves(t *testing.T) {
 }
 
 func TestEverySegmentOfABroadcastHasItsTracks(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, names := range []string{
 		"audio-only regular", "regular audio-only regular", "regular audio-only", "regular video-only video-only", "video-only video-only regular", "regular E video-only video-only",
 	} {

@@ -59,6 +59,7 @@ func TestHeldAudioDoesNotOverlapTheSilence(t *testing.T) {
 }
 
 func TestAudioThatIsHeldDuringAShortPauseIsServed(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	input := pauseAudio(mediatest.Samples["regular"].Encode(t), 2.5, 4.5, true)
 	log, _, err := publishInput(t, input, true)
 	require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // removePadding returns files without the silence at the end of each timeline.
@@ -21,6 +22,7 @@ func removePadding(t *testing.T, log Log, segments []Segment, files [][]byte) (u
 }
 
 func TestAudioOfAnInterruptedTimelineEndsWithItsVideo(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const videoFrameTicks = mpegts.ClockRate / 25
 	input, paddedCount := encodeInput(t, 8, 50), 0
 	for endIndex := len(input) / packetBytes / 3; endIndex < len(input)/packetBytes; endIndex += 7 {

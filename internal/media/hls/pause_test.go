@@ -75,6 +75,7 @@ func TestFramesThatAreHeldDuringAPauseFollowItsFiller(t *testing.T) {
 
 // Without transcoding, no bounded copy of an open GOP decodes. The playlist is late, but has every frame.
 func TestOneSegmentSpansAVideoPauseInAnOpenGOP(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	log := publishVideoPause(t, "-g 50 -bf 2 -x264-params open-gop=1")
 	segments, files := downloadReplay(t, log)
 	require.Greater(t, findLongestDuration(segments), 12*time.Second)

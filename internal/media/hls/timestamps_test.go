@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 func TestJumpOfOnlyTheAudioEndsTheTimeline(t *testing.T) {
@@ -25,6 +26,7 @@ func TestJumpOfOnlyTheAudioEndsTheTimeline(t *testing.T) {
 }
 
 func TestConnectionWithoutParameterSetsGetsThoseOfTheOneBefore(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const keyframeInterval = 50
 	input, log := mediatest.Samples["h264-sets-once"].Encode(t), new(memoryLog)
 	splitIndex := len(input) / 3 / packetBytes * packetBytes
@@ -44,6 +46,7 @@ func TestConnectionWithoutParameterSetsGetsThoseOfTheOneBefore(t *testing.T) {
 }
 
 func TestJumpAtTheFirstAudioFrameOfASegmentIsRemoved(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	input := mediatest.Samples["regular"].Encode(t)
 	// The step is below the duration of an AAC frame, so some jump is at the first audio frame of a segment.
 	for startSeconds := 3.5; startSeconds < 4.5; startSeconds += 0.02 {

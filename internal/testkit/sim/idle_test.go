@@ -207,6 +207,7 @@ func TestFailedRenewalOfAnIdleDirectEncoderIsRepeated(t *testing.T) {
 }
 
 func TestChunkDuringARenewalOfAnIdleDirectEncoderIsCommitted(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, message := range []string{"prepareRequest", "acceptRequest"} {
 		for delay := 1500 * time.Millisecond; delay < 3*time.Second; delay += 100 * time.Millisecond {
 			script := fmt.Sprintf(`

@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
 // Sites a and b are 20 ms apart. The publisher on a always has a chunk in flight, and reconnects at once.
 func TestDistantRequestDisplacesAReconnectingPublisher(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, request := range []string{"end c", "delete c", "reset-key c", "connect c encoder=second"} {
 		for _, latency := range []time.Duration{60 * time.Millisecond, 170 * time.Millisecond} {
 			for seed := range uint64(10) {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestLastAckedChunkIsReadWithinThreeSeconds(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for _, fault := range []string{"", "crash a", "pause a", "isolate a"} {
 		for _, readerSite := range []string{"b", "e"} { // Only b is a replica.
 			for _, script := range []string{

@@ -35,6 +35,7 @@ func TestStreamsStayLiveDuringASingleFault(t *testing.T) {
 }
 
 func TestPauseOfAllNodesMovesNoClient(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for seed := range uint64(12) {
 		run := newSingleFaultRun(seed, nil)
 		for _, node := range run.Nodes {
@@ -99,6 +100,7 @@ func TestClientReturnsOnceItsHomeHasBeenHealthy(t *testing.T) {
 
 // All links of such a node are late, so its verdicts say nothing about their receivers.
 func TestNodeThatReceivesNothingMakesNoOtherNodeAnOutlier(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	for seed := range uint64(32) {
 		run := newSingleFaultRun(seed, nil)
 		for _, node := range run.failed {

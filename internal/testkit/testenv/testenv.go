@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-// SkipSlowTest skips the test under -short. It is for one that takes over 1 s of CPU time, or over 4 s in all.
+// SkipSlowTest skips the test under -short. It is for one that takes about 1 s of CPU time or 4 s in all, or more.
 func SkipSlowTest(t testing.TB) {
 	t.Helper()
 	if testing.Short() {
