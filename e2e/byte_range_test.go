@@ -129,6 +129,15 @@ func TestRawReadWaitsForTheChunkAfterItsStartTime(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(requestedAt), 3*time.Second)
 	require.Equal(t, "none", header.Get("Accept-Ranges"))
 
+	// A busy host may delay one request, but two waits of 3 s in a row would delay each.
+	waitUntil(t, "the waits for start_time and end_time overlap", func() bool {
+		requestedAt := time.Now()
+		status, header, _ := stream.openWithHeaders("/v1/streams/news/data?start_time=" + formatTimeAfter(chunkTime, 0.001) + "&end_time=" + formatTimeAfter(requestedAt, 1))
+		require.Equal(t, http.StatusOK, status)
+		require.Equal(t, "true", header.Get("Baton-Incomplete"))
+		return time.Since(requestedAt) < 6*time.Second
+	})
+
 	stream.writeChunks(1)
 	require.NoError(t, stream.publisher.Flush(t.Context()))
 	status, _, body := stream.openWithHeaders(path, "Range", "bytes=995-1004")

@@ -48,6 +48,8 @@ type dataRange struct {
 	// bytes is nil for the whole reply.
 	bytes *byteRange
 	live  liveRange
+	// startDeadline ends the wait for a provisional start, so that the wait for endTime does not add to it.
+	startDeadline time.Time
 }
 
 func parseDataRange(r *http.Request) (dataRange, error) {
@@ -65,7 +67,7 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 	case endOffset < offset:
 		err = protocol.Errorf(protocol.CodeBadRequest, "end_offset=%d is below offset=%d", endOffset, offset)
 	}
-	parsed := dataRange{times, offset, endOffset, broadcastOffset, query.Has("start"), follow, query.Get("format") == "chunks", bytes, liveRange{}}
+	parsed := dataRange{times, offset, endOffset, broadcastOffset, query.Has("start"), follow, query.Get("format") == "chunks", bytes, liveRange{}, time.Now().Add(pendingTimeTimeout)}
 	if err == nil {
 		parsed.live, err = parseLiveRange(r, parsed)
 	}

@@ -154,9 +154,9 @@ func (s *Server) findStart(ctx context.Context, stream string, requested dataRan
 		return read.Position{Offset: requested.offset}, nil
 	}
 	// A raw reply waits for its final start, from which a later request with a Range header counts.
-	for deadline := time.Now().Add(pendingTimeTimeout); ; time.Sleep(pendingTimePollInterval) {
+	for ; ; time.Sleep(pendingTimePollInterval) {
 		start, err := s.findStartTime(ctx, stream, requested.startTime, requested.follow)
-		if err != nil || !start.IsProvisional || requested.hasFrames || !time.Now().Before(deadline) {
+		if err != nil || !start.IsProvisional || requested.hasFrames || !time.Now().Before(requested.startDeadline) {
 			return start, err
 		}
 	}
