@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/media/mediatest"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -71,4 +73,29 @@ func TestMP4HasEverySessionAndCanBeSought(t *testing.T) {
 	reader := cluster.startClient(cluster.Nodes, "read", "open", "--format", "mp4", "--end-offset", fmt.Sprint(endOffset))
 	reader.requireFailure("incomplete")
 	require.True(t, slices.Equal(pictures[:100], decodeVideo(t, "ffmpeg", writeTemporaryMP4(t, reader.stdout.getBytes()))))
+}
+
+// A pipe delivers a large picture in several reads, and each becomes a chunk.
+func TestMP4OmitsAPictureThatItsRangeCuts(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	input := mediatest.Samples["video-only"].Encode(t)
+	node, keyframeOffset := cluster.Nodes[0], int(mediatest.SplitLog(t, input)[50].Offset)
+	cutOffset := keyframeOffset + 6*mpegts.PacketBytes
+	requirePictureCount := func(endOffset, expectedCount int) {
+		status, body := cluster.sendRequest(node, http.MethodGet, fmt.Sprint("/v1/streams/news/data?format=mp4&end_offset=", endOffset))
+		require.Equal(t, http.StatusOK, status, "%.200s", body)
+		require.Equal(t, mediatest.HashDecodedFrames(t, input)[0][:expectedCount], mediatest.HashDecodedFrames(t, body)[0])
+		requireEqualBytes(t, body, cluster.startClient(cluster.Nodes, "read", "news", "--format", "mp4", "--end-offset", fmt.Sprint(endOffset)).requireSuccess())
+	}
+	publisher := cluster.startClient(cluster.Nodes, "publish", "news")
+	publisher.writeInput(input[:cutOffset])
+	cluster.waitForCommit(node, "news", cutOffset)
+	requirePictureCount(cutOffset, 50)
+	status, body := cluster.sendRequest(node, http.MethodGet, "/v1/streams/news/data?format=thumbnail&start=keyframe")
+	require.Equal(t, http.StatusServiceUnavailable, status, "%.200s", body)
+
+	publisher.writeInput(input[cutOffset:])
+	cluster.waitForCommit(node, "news", len(input))
+	requirePictureCount(cutOffset, 50)
 }

@@ -15,6 +15,9 @@ import (
 // copyMP4 converts on the client, whose two reads can each change nodes. As a raw read does, it writes
 // what an incomplete range has, and then fails.
 func copyMP4(ctx context.Context, output io.Writer, config client.Config, stream string, options client.ReaderOptions, isThumbnail bool) error {
+	listRange := func(start, end protocol.Offset) mp4.Chunks {
+		return listChunks(ctx, config, stream, client.ReaderOptions{Offset: start, Range: client.ReadRange{EndOffset: end}, Timeout: options.Timeout, OnDisconnect: options.OnDisconnect})
+	}
 	var incompleteErr error
 	file, err := mp4.ScanFile(func(yield func(protocol.Chunk, error) bool) {
 		for chunk, err := range listChunks(ctx, config, stream, options) {
@@ -24,13 +27,12 @@ func copyMP4(ctx context.Context, output io.Writer, config client.Config, stream
 				return
 			}
 		}
-	}, isThumbnail)
+	}, func(offset protocol.Offset) mp4.Chunks { return listRange(offset, offset+1) }, isThumbnail)
 	if err == nil {
 		defer file.Close()
-		options = client.ReaderOptions{Offset: file.Start, Range: client.ReadRange{EndOffset: file.End}, Timeout: options.Timeout, OnDisconnect: options.OnDisconnect}
 		input, converted := io.Pipe()
 		defer input.Close()
-		go func() { converted.CloseWithError(file.Write(converted, listChunks(ctx, config, stream, options))) }()
+		go func() { converted.CloseWithError(file.Write(converted, listRange(file.Start, file.End))) }()
 		_, err = copyOutput(ctx, output, input)
 	}
 	err = cmp.Or(err, incompleteErr)

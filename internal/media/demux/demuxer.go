@@ -101,8 +101,12 @@ func (d *Demuxer) CountHeldBytes() (byteCount int) {
 	return byteCount
 }
 
+func startsSession(chunk protocol.Chunk) bool {
+	return chunk.Flags&protocol.FlagDiscontinuity != 0 && chunk.Flags&protocol.FlagSplit == 0
+}
+
 func (d *Demuxer) scanChunk(chunk protocol.Chunk) {
-	if chunk.Flags&protocol.FlagDiscontinuity != 0 && chunk.Flags&protocol.FlagSplit == 0 {
+	if startsSession(chunk) {
 		d.endSession()
 	}
 	if chunk.Flags != 0 {

@@ -30,24 +30,36 @@ type Chunks = iter.Seq2[protocol.Chunk, error]
 type File struct {
 	// [Start, End) are the chunks that the file is made of.
 	Start, End protocol.Offset
+	// IsProvisional means that the last picture is omitted because the chunk at End, which would show its end, is not committed.
+	IsProvisional bool
 
 	isThumbnail bool
-	index       *sampleIndex
-	tracks      [len(Formats{})]track
-	dataBytes   int64
-	movie       box
+	// omitsLastPicture is set if the chunks end within that picture.
+	omitsLastPicture bool
+	index            *sampleIndex
+	tracks           [len(Formats{})]track
+	dataBytes        int64
+	movie            box
 }
 
-// ScanFile is the first read. A thumbnail has only the first keyframe. The caller must close the result.
-func ScanFile(chunks Chunks, isThumbnail bool) (*File, error) {
+// ChunkReader yields the chunk that starts at offset. At the end of a stream it yields nothing, or an
+// error with protocol.CodeIncomplete if the stream may continue.
+type ChunkReader func(offset protocol.Offset) Chunks
+
+// ScanFile is the first read. It calls readChunk only if chunks may end within a picture. A thumbnail
+// has only the first keyframe. The caller must close the result.
+func ScanFile(chunks Chunks, readChunk ChunkReader, isThumbnail bool) (*File, error) {
 	index, err := createSampleIndex()
 	if err != nil {
 		return nil, err
 	}
 	f := &File{isThumbnail: isThumbnail, index: index}
-	err = f.visitFrames(f.recordBounds(chunks), f.addSample)
+	err = f.visitFrames(f.recordBounds(chunks), readChunk, f.addSample)
 	if err == nil && f.dataBytes == 0 {
-		err = protocol.Errorf(protocol.CodeBadRequest, "the range has no keyframe or audio for an MP4 file, which needs MPEG-TS; a thumbnail needs video")
+		err = protocol.Errorf(protocol.CodeBadRequest, "the range has no whole keyframe or audio for an MP4 file, which needs MPEG-TS; a thumbnail needs video")
+		if f.IsProvisional {
+			err = protocol.Errorf(protocol.CodeUnavailable, "the range has no whole keyframe yet: the stream ends within a picture, at offset %d", f.End)
+		}
 	}
 	if err == nil {
 		err = f.buildMovie()
@@ -90,7 +102,7 @@ func (f *File) Write(output io.Writer, chunks Chunks) error {
 	}
 	var sample []byte
 	remainingBytes := f.dataBytes
-	err := f.visitFrames(chunks, func(frame *demux.Frame) error {
+	err := f.visitFrames(chunks, nil, func(frame *demux.Frame) error {
 		sample = frame.AppendSample(sample[:0])
 		remainingBytes -= int64(len(sample))
 		_, err := buffer.Write(sample)
@@ -109,8 +121,8 @@ func (f *File) Write(output io.Writer, chunks Chunks) error {
 // Close removes the temporary file.
 func (f *File) Close() { f.index.close() }
 
-// visitFrames passes the frames of the file to visit, with continuous times.
-func (f *File) visitFrames(chunks Chunks, visit func(*demux.Frame) error) error {
+// visitFrames passes the frames of the file to visit, with continuous times. readChunk is nil in the second read.
+func (f *File) visitFrames(chunks Chunks, readChunk ChunkReader, visit func(*demux.Frame) error) error {
 	var demuxer demux.Demuxer
 	selector := frameSelector{isThumbnail: f.isThumbnail, visit: visit}
 	for chunk, err := range chunks {
@@ -126,7 +138,29 @@ func (f *File) visitFrames(chunks Chunks, visit func(*demux.Frame) error) error 
 			return err
 		}
 	}
+	if readChunk != nil && demuxer.MayLackPictureEnd() {
+		err := f.inspectNextChunk(&demuxer, readChunk(f.End))
+		if err != nil {
+			return err
+		}
+	}
+	if f.omitsLastPicture {
+		demuxer.DiscardOpenPicture()
+	}
 	return selector.addFrames(demuxer.Flush())
+}
+
+// inspectNextChunk sets omitsLastPicture and IsProvisional.
+func (f *File) inspectNextChunk(demuxer *demux.Demuxer, next Chunks) error {
+	for chunk, err := range next {
+		f.IsProvisional = protocol.GetCode(err) == protocol.CodeIncomplete
+		if err != nil && !f.IsProvisional {
+			return err
+		}
+		f.omitsLastPicture = f.IsProvisional || demuxer.IsPictureContinuedBy(chunk)
+		break
+	}
+	return nil
 }
 
 // frameSelector omits the tracks that MP4 cannot carry, and the pictures that refer to some before the range.

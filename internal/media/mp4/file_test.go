@@ -14,6 +14,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mp4"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -30,8 +31,15 @@ func repeatChunks(chunks []protocol.Chunk, count int) mp4.Chunks {
 	}
 }
 
+// readNoChunk is the mp4.ChunkReader of a stream that has ended.
+func readNoChunk(protocol.Offset) mp4.Chunks { return repeatChunks(nil, 0) }
+
 func convertChunks(t *testing.T, chunks []protocol.Chunk, isThumbnail bool) []byte {
-	file, err := mp4.ScanFile(repeatChunks(chunks, 1), isThumbnail)
+	return convertRange(t, chunks, readNoChunk, isThumbnail)
+}
+
+func convertRange(t *testing.T, chunks []protocol.Chunk, readChunk mp4.ChunkReader, isThumbnail bool) []byte {
+	file, err := mp4.ScanFile(repeatChunks(chunks, 1), readChunk, isThumbnail)
 	require.NoError(t, err)
 	defer file.Close()
 	var output bytes.Buffer
@@ -67,13 +75,42 @@ func TestThumbnailHasTheFirstKeyframeOfItsRange(t *testing.T) {
 	require.Equal(t, [][]string{{mediatest.HashDecodedFrames(t, input)[0][50]}}, actual)
 }
 
+func TestPictureThatContinuesAfterTheRangeIsOmitted(t *testing.T) {
+	chunks := mediatest.SplitLog(t, mediatest.Samples["video-only"].Encode(t))
+	keyframe, headBytes := chunks[50], 4*mpegts.PacketBytes
+	head, tail := protocol.NewChunk(keyframe.Offset, keyframe.Payload[:headBytes]), protocol.NewChunk(keyframe.Offset+protocol.Offset(headBytes), keyframe.Payload[headBytes:])
+	head.Timestamp, head.Flags = keyframe.Timestamp, keyframe.Flags
+	truncated, withoutKeyframe := append(slices.Clone(chunks[:50]), head), convertChunks(t, chunks[:50], false)
+	newReader := func(next protocol.Chunk, err error) mp4.ChunkReader {
+		return func(offset protocol.Offset) mp4.Chunks {
+			require.Equal(t, head.End(), offset)
+			return func(yield func(protocol.Chunk, error) bool) { yield(next, err) }
+		}
+	}
+	readIncomplete := newReader(protocol.Chunk{}, protocol.Errorf(protocol.CodeIncomplete, "not reached"))
+	require.Equal(t, withoutKeyframe, convertRange(t, truncated, newReader(tail, nil), false))
+	require.Equal(t, withoutKeyframe, convertRange(t, truncated, readIncomplete, false))
+	// head is also what a whole picture looks like if it fills its last packet.
+	require.Greater(t, len(convertRange(t, truncated, newReader(chunks[51], nil), false)), len(withoutKeyframe))
+	require.Greater(t, len(convertChunks(t, truncated, false)), len(withoutKeyframe))
+
+	for expectedCode, readChunk := range map[protocol.Code]mp4.ChunkReader{
+		protocol.CodeBadRequest:  newReader(tail, nil),
+		protocol.CodeUnavailable: readIncomplete,
+		protocol.CodeNoQuorum:    newReader(protocol.Chunk{}, protocol.Errorf(protocol.CodeNoQuorum, "no majority")),
+	} {
+		_, err := mp4.ScanFile(repeatChunks(truncated[50:], 1), readChunk, true)
+		require.Equal(t, expectedCode, protocol.GetCode(err))
+	}
+}
+
 func TestInputThatNoFileCanHoldIsRefused(t *testing.T) {
 	for expected, sessions := range map[string][][]byte{
 		"cannot carry this MPEG-2 video":    {mediatest.Samples["mpeg2-video"].Encode(t)},
 		"codec changes from H.264 to H.265": {mediatest.Samples["regular"].Encode(t), mediatest.Samples["h265-open-gop"].Encode(t)},
 		"needs MPEG-TS":                     {[]byte("text")},
 	} {
-		_, err := mp4.ScanFile(repeatChunks(mediatest.SplitLog(t, sessions...), 1), false)
+		_, err := mp4.ScanFile(repeatChunks(mediatest.SplitLog(t, sessions...), 1), readNoChunk, false)
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, protocol.CodeBadRequest, protocol.GetCode(err))
 	}
@@ -89,7 +126,7 @@ func TestMemoryDoesNotGrowWithTheLength(t *testing.T) {
 	}
 	chunks := slices.Clip(mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t)))
 	initialBytes := measureHeap()
-	file, err := mp4.ScanFile(repeatChunks(chunks, sessionCount), false)
+	file, err := mp4.ScanFile(repeatChunks(chunks, sessionCount), readNoChunk, false)
 	require.NoError(t, err)
 	defer file.Close()
 	require.Less(t, measureHeap()-initialBytes, int64(512<<10), "the index of an hour has 5 MB")

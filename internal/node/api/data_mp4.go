@@ -76,9 +76,22 @@ func (s *Server) scanMP4(ctx context.Context, header http.Header, stream string,
 		return nil, false, err
 	}
 	defer source.Close()
-	file, err = mp4.ScanFile(func(yield func(protocol.Chunk, error) bool) {
-		chunks, err := source.ReadChunks(ctx, nil)
-		for ; err == nil; chunks, err = source.ReadChunks(ctx, nil) {
+	readChunk := func(offset protocol.Offset) mp4.Chunks { return s.readChunkAt(ctx, stream, offset) }
+	file, err = mp4.ScanFile(source.listChunks(ctx), readChunk, isThumbnail)
+	if err != nil {
+		return nil, false, err
+	}
+	isIncomplete := !isThumbnail && source.checkEnd(source.GetOffset()) != nil
+	if isIncomplete {
+		header.Set(protocol.IncompleteHeader, "true")
+	}
+	return file, source.hasFixedStart && !isIncomplete && !file.IsProvisional && (isThumbnail || file.End >= source.limit), nil
+}
+
+func (d dataSource) listChunks(ctx context.Context) mp4.Chunks {
+	return func(yield func(protocol.Chunk, error) bool) {
+		chunks, err := d.ReadChunks(ctx, nil)
+		for ; err == nil; chunks, err = d.ReadChunks(ctx, nil) {
 			for _, chunk := range chunks {
 				if !yield(chunk, nil) {
 					return
@@ -88,15 +101,27 @@ func (s *Server) scanMP4(ctx context.Context, header http.Header, stream string,
 		if !errors.Is(err, io.EOF) {
 			yield(protocol.Chunk{}, err)
 		}
-	}, isThumbnail)
-	if err != nil {
-		return nil, false, err
 	}
-	isIncomplete := !isThumbnail && source.checkEnd(source.GetOffset()) != nil
-	if isIncomplete {
-		header.Set(protocol.IncompleteHeader, "true")
+}
+
+// readChunkAt implements mp4.ChunkReader.
+func (s *Server) readChunkAt(ctx context.Context, stream string, offset protocol.Offset) mp4.Chunks {
+	return func(yield func(protocol.Chunk, error) bool) {
+		source, err := s.openDataRange(ctx, stream, dataRange{offset: offset, endOffset: offset + 1}, func(dataSource) error { return nil })
+		if err != nil {
+			yield(protocol.Chunk{}, err)
+			return
+		}
+		defer source.Close()
+		for chunk, err := range source.listChunks(ctx) {
+			yield(chunk, err)
+			return
+		}
+		err = source.checkEnd(offset)
+		if err != nil {
+			yield(protocol.Chunk{}, err)
+		}
 	}
-	return file, source.hasFixedStart && !isIncomplete && (isThumbnail || file.End >= source.limit), nil
 }
 
 func writeMP4Header(w http.ResponseWriter, stream string, file *mp4.File, hasFixedBytes bool, requested *byteRange) (selected contentRange, err error) {
