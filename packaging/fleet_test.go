@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -26,7 +25,8 @@ type fleet struct{ shell }
 func startFleet(t *testing.T) fleet {
 	f := fleet{newShell(t)}
 	cgroup := "/sys/fs/cgroup/baton-test-" + rand.Text()
-	f.run(`mount -t tmpfs run /run; mount -t cgroup2 cgroup /sys/fs/cgroup; ssh-keygen -q -t ed25519 -N '' -f key
+	// The kernel refuses to mount cgroup2 directly on top of itself.
+	f.run(`mount -t tmpfs run /run; mount -t tmpfs cover /sys/fs/cgroup; mount -t cgroup2 cgroup /sys/fs/cgroup; ssh-keygen -q -t ed25519 -N '' -f key
 		ip link add bridge0 type bridge; ip address add 10.0.0.254/24 dev bridge0; ip link set bridge0 up`)
 	t.Cleanup(func() { f.removeCgroup(cgroup) })
 	f.writeFile("ssh_config", "User root\nIdentityFile key\nStrictHostKeyChecking no\nUserKnownHostsFile /dev/null\nLogLevel error\nConnectTimeout 60\n")
@@ -48,9 +48,8 @@ func startFleet(t *testing.T) fleet {
 }
 
 func (f fleet) removeCgroup(path string) {
-	output, err := exec.Command("sh", "-ec", fmt.Sprintf(`echo 1 >%s/cgroup.kill
-		while grep -q 'populated 1' %[1]s/cgroup.events; do sleep 0.1; done; find %[1]s -depth -type d -delete`, path)).CombinedOutput()
-	require.NoError(f.t, err, "%s", output)
+	f.run(fmt.Sprintf(`echo 1 >%s/cgroup.kill
+		while grep -q 'populated 1' %[1]s/cgroup.events; do sleep 0.1; done; find %[1]s -depth -type d -delete`, path))
 }
 
 func (f fleet) runRemotely(hostIndex int, script string) string {

@@ -31,7 +31,7 @@ func TestNodesRunFromTheUnpackedImage(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(s.run("cat "+site+"/config.json")), &bundle))
 		process := bundle.Process
 		require.Equal(t, userID, process.User.UID)
-		s.start(fmt.Sprintf(`mkdir %s/rootfs/proc; exec unshare --pid --kill-child --mount-proc=%[1]s/rootfs/proc \
+		s.start(fmt.Sprintf(`mkdir %s/rootfs/proc; exec unshare --pid --fork --mount-proc=%[1]s/rootfs/proc \
 			env -i %[2]s "$(command -v chroot)" --userspec %[3]d:%[4]d %[1]s/rootfs %[5]s`,
 			site, strings.Join(process.Env, " "), process.User.UID, process.User.GID, strings.Join(process.Args, " ")))
 	}
