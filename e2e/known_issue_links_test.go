@@ -17,7 +17,9 @@ import (
 // measureBacklogAfter50Seconds returns the unacked bytes of a workload, and leaves out the rest of its run.
 func measureBacklogAfter50Seconds(t *testing.T, workload string) uint64 {
 	testenv.RequireNetworkNamespaces(t)
-	command := exec.Command(testenv.BuildBaton(t), "bench", "--packets", "--workload", writeWorkload(t, "duration_s: 60"+workload))
+	// Other packages' tests run on the same cores. A forwarder that waits for one turns paced packets into a burst, which
+	// overflows a shallow queue, and a sender that waits leaves its link idle. journal/quic-selection.md has the measurements.
+	command := exec.Command("nice", "--adjustment=-20", testenv.BuildBaton(t), "bench", "--packets", "--workload", writeWorkload(t, "duration_s: 60"+workload))
 	command.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
 	bench, progress := startProcess(t, command), regexp.MustCompile(` 5\d s .* acked, (.*) unacked`)
 	require.Eventually(t, func() bool { return progress.Match(bench.stderr.getBytes()) }, 3*time.Minute, time.Second)

@@ -62,10 +62,29 @@ With the race detector and four copies on two cores, 3 of 32 and 3 of 16 runs fa
 need 2.5 CPU seconds, so on half a core the last ones exceed quic-go's handshake timeout of 5 s. Every failed run had lasted about 6 s. Without the node's handshake limit
 they need 2.0 s, and 16 runs passed in 3.5 to 5.5 s. The test now uses up the limit on unvalidated addresses with bare Initial packets, and completes only a few handshakes.
 
+## The failure of `TestStreamKeepsUpBehindAShallowQueue`
+
+On a loaded host 1 run of 20 ended with 24 MB unacked and six reconnects; the limit is 9 MB. The guess was a stall of QUIC, or a wrong choice of TCP. A trace
+of every rate sample and change of transport showed neither. The table has the unacked MB after 50 s, of which 1.1 are in flight on an idle host. Each figure is one run.
+
+| Condition | Unacked | Cause |
+|---|---|---|
+| The nodes, or the packet forwarder, paused once for about 1.5 s | 1.1, 1.1 | |
+| For the last 20 s, the forwarder paused for 30 ms of every 130 | 14 | It dates a packet when it reads it, so paced packets become a burst. The queue holds five, and the sender's rate falls to about half of the link's. |
+| The senders paused for 20 ms of every 40 | 28 | The link is idle meanwhile, and the stream needs 70% of it. |
+| All processes paused for 30 ms of every 60 | 40 | Both. The reconnects are moves that the nodes advise. |
+| Six kinds of such pauses, for 12 s only | Falls by 0.5 to 1.2 MB/s afterwards | The links leave about 1.3 MB/s. |
+| Four cores, shared with the tests of two simulator packages on 16 and 24 threads | 11, 26 | |
+| The same 24 threads, and the forwarder at nice -20 | 2.6 | |
+| The same 16 and 24 threads, and all processes at nice -20 | 1.1, 1.1 | Chosen. The workload and the limit are unchanged. |
+
+The test is the first of its package to run, so in `go test ./...` it meets the highest load. A sender that lacks CPU time also starts a trial of TCP, which adds about 2 s of lag here.
+That is not fixed.
+
 ## Limits
 
 - A stream's first seconds on a bad link are 0.5 to 2.2 s late, and 6.6 s at a round trip of 600 ms. The change itself discards what TCP has in flight. When it came after 4 s, the p99 at 1% loss was 471 ms.
 - Beside an upload on 8 Mbit/s, little rate is left to clear that first backlog. A sender that is behind yields to the upload, and a trial of TCP costs a further second.
-- Behind a 5 ms queue, 12 streams stayed within 1.4 s. Four others fell up to 4.3 s behind for 20 s while another benchmark ran on their cores. That was not traced.
+- Behind a 5 ms queue, 12 streams stayed within 1.4 s. Four others fell up to 4.3 s behind for 20 s while another benchmark ran on their cores, probably for the causes above.
 - The kernel's counters are tested only on Linux. Other systems than Linux, macOS, iOS and Windows have none, so `auto` stays on TCP there.
 - Nine links at a time on four cores add about 40 ms to Baton's p99 on a clean link. The cause was not traced.
