@@ -108,7 +108,8 @@ func (r *liveReporter) checkLiveChunks(reader *client.Reader) {
 	}
 }
 
-// startPublisher drops the frames of the time for which a write blocks, as an encoder does.
+// startPublisher drops the frames of the time for which a write blocks, as an encoder does. A late timer drops
+// none, since the uplink would then clear a backlog too soon for it to be overtaken.
 func (r *liveReporter) startPublisher(options client.PublisherOptions) {
 	options.LiveFirst = true
 	publisher, err := client.NewPublisher(client.Config{Servers: localcluster.ListURLs(r.Nodes[:3]...), Token: r.Token, TLS: r.TLS, Dial: r.uplink.dial}, "news", options)
@@ -116,14 +117,17 @@ func (r *liveReporter) startPublisher(options client.PublisherOptions) {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var worker sync.WaitGroup
 	worker.Go(func() {
-		for range time.Tick(liveFrameInterval) {
+		for dueAt := time.Now(); ; dueAt = dueAt.Add(liveFrameInterval) {
+			time.Sleep(time.Until(dueAt))
 			index, flags := len(r.input.getBytes())/liveFrameBytes, protocol.ChunkFlags(0)
 			if index%liveFramesPerKeyframe == 0 {
 				flags = protocol.FlagKeyframe
 			}
+			startedAt := time.Now()
 			if ctx.Err() != nil || publisher.WriteChunk(ctx, createLiveFrame(index), time.Duration(1+index)*liveFrameInterval, flags) != nil {
 				return
 			}
+			dueAt = dueAt.Add(time.Since(startedAt).Truncate(liveFrameInterval))
 			_, _ = r.input.Write(createLiveFrame(index)) // It never fails.
 		}
 	})
@@ -176,8 +180,10 @@ func TestLiveFirstSurvivesAKilledOwnerAndARestartOnTheSpool(t *testing.T) {
 
 func TestMaxBacklogGoesByTheLiveDelay(t *testing.T) {
 	t.Parallel()
-	const maxBacklog = 3 * time.Second
+	const maxBacklog = 8 * time.Second // A backlog that an idle input lets clear in 3 s may not be overtaken.
 	r := startLiveReporter(t, client.PublisherOptions{MaxBacklog: maxBacklog})
+	// The rate of acks limits the bytes of the backlog. Its first samples may be so low that nothing is left to overtake.
+	r.waitForCommit(r.Nodes[3], "news", int(4*time.Second/liveFrameInterval)*liveFrameBytes)
 	r.interruptUplink(maxBacklog + time.Second)
 	require.True(t, r.publisher.GetStatus().IsBacklogFull)
 	r.waitUntilAhead()
