@@ -8,12 +8,15 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/client"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
@@ -41,19 +44,15 @@ func TestBlockedStreamReturnsItsSealedSegmentsAndThenAnError(t *testing.T) {
 	t.Parallel()
 	const sealedBytes = 3 << 20
 	cluster, data := startCluster(t), generateRandomBytes(sealedBytes+1)
-	cluster.publishBytes(cluster.Nodes[:1], "news", data[:sealedBytes])
-	publisher := cluster.startClient(cluster.Nodes[:1], "publish", "news")
-	publisher.writeInput(data[sealedBytes:])
-	segments := cluster.waitForCommit(cluster.Nodes[0], "news", len(data)).Segments
-	waitUntil(t, "the sealed segment has its third copy", func() bool { return cluster.sumMetric(cluster.Nodes[:1], "baton_trailing_bytes") == 0 })
-	// With two replicas paused, no recovery has a quorum.
-	stopped := segments[len(segments)-1].Replicas[:2]
-	running := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *localcluster.Node) bool { return slices.Contains(stopped, string(node.ID)) })
-	for _, node := range cluster.Nodes {
-		if !slices.Contains(running, node) {
-			require.NoError(t, node.Pause())
-		}
+	cluster.publishBytes(cluster.Nodes[4:], "news", data[:sealedBytes])
+	// A third copy may trail for a minute, so the nodes that wrote the sealed segments keep running.
+	var sealedOwners []string
+	for _, segment := range cluster.waitForCommit(cluster.Nodes[4], "news", sealedBytes).Segments {
+		sealedOwners = append(sealedOwners, segment.Owner)
 	}
+	publisher := cluster.startClient(cluster.listNodesExcept(sealedOwners)[:1], "publish", "news")
+	publisher.writeInput(data[sealedBytes:])
+	running := cluster.blockOpenSegment(publisher, len(data), sealedOwners)
 
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -67,7 +66,33 @@ func TestBlockedStreamReturnsItsSealedSegmentsAndThenAnError(t *testing.T) {
 	_, rawBody := cluster.openURL(http.MethodGet, running[0].URL+"/v1/streams/news/data?token="+cluster.Token)
 	received, err := io.ReadAll(rawBody)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	requireEqualBytes(t, data[:sealedBytes], received)
+	// The last byte is readable if the running replica has learned of its commit.
+	requireEqualBytes(t, data[:min(max(sealedBytes, len(received)), len(data))], received)
+}
+
+// blockOpenSegment waits for the commit of byteCount bytes of "news", and pauses its owner and a second replica that is not in
+// keptNodes. No recovery then has a quorum. It returns the other nodes.
+func (c testCluster) blockOpenSegment(publisher *process, byteCount int, keptNodes []string) (running []*localcluster.Node) {
+	var stopped []string
+	c.waitForStream(c.Nodes[0], "news", func(status protocol.StreamStatus) bool {
+		if int(status.CommittedOffset) < byteCount {
+			return false
+		}
+		open := status.Segments[len(status.Segments)-1]
+		others := slices.DeleteFunc(slices.Clone(open.Replicas), func(id string) bool { return id == open.Owner || slices.Contains(keptNodes, id) })
+		stopped = append([]string{open.Owner}, others[:min(1, len(others))]...)
+		return open.IsOpen && len(stopped) == 2 && slices.Contains(open.Replicas, open.Owner)
+	})
+	publisher.sendSignal(syscall.SIGSTOP) // It would move to its standby between the two pauses.
+	defer publisher.sendSignal(syscall.SIGCONT)
+	for _, id := range stopped {
+		require.NoError(c.t, c.FindNode(topology.NodeID(id)).Pause())
+	}
+	return c.listNodesExcept(stopped)
+}
+
+func (c testCluster) listNodesExcept(ids []string) []*localcluster.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *localcluster.Node) bool { return slices.Contains(ids, string(node.ID)) })
 }
 
 // readUntilFailure returns the first error that a Reader would retry.
@@ -83,6 +108,7 @@ func (c testCluster) readUntilFailure(node *localcluster.Node, stream string, op
 		return nil, err
 	}
 	defer reader.Close()
+	defer time.AfterFunc(waitTimeout, func() { reader.Close() }).Stop() // A follower may get no error.
 	received, err := io.ReadAll(reader)
 	return received, cmp.Or(failure, err)
 }
