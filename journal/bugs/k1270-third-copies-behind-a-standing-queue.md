@@ -1,18 +1,44 @@
-# K1270: third copies stop behind a standing queue of other traffic
+# K1270: third copies stopped behind the queue of other traffic
 
-**Found by** delaying every append in the simulator by a fixed time, on unlimited links. The lag of the third copies after 40 s:
+**Found by** delaying every append in the simulator by a fixed time, on unlimited links. With 3 streams and 30 ms, the third copies trailed by 34 s after 40 s, and by 0.9 s
+without the [pause at the first tick](../uplink-pacing.md#an-uplink-that-shrinks-without-loss). With 20 streams the ceiling alone stopped them.
 
-| Streams | Queue | With the ceiling alone | With the [pause at the first tick](../uplink-pacing.md#an-uplink-that-shrinks-without-loss) |
+**Cause.** A node took itself for the cause of a queue that most of its required copies meet, and never learned that sending less did not shorten it.
+
+A constant queue is not the real case: the pongs meet it too, so it becomes part of the round trip within 10 s. A queue that varies, as that of a bulk TCP connection, never does.
+
+## Options
+
+The second column is the p99 of acks per 8 s in a real shortage, in which the uplink has 1.2 times what the required copies of 60 streams need.
+
+| Option | Real shortage | Result |
+|---|---|---|
+| None | 160 to 175 ms | |
+| Pause for the first tick alone | | Helps only few streams. The worst ack of `TestSustainedOverloadDoesNotDelayEstablishedStreams` rose from 348 to 663 ms. |
+| Subtract the least queue | | Not built: a sawtooth has none. |
+| Tolerate the peak that remains while third copies yield, and let it decay | | They stopped again every 20 to 60 s, for up to 5.8 s. |
+| Keep that peak while the queue lasts | 290 to 325 ms | The keyframes of required copies also keep a queue, and the tolerance never ended. |
+| A trial after a mean queue of 10 ms in the ticks in which they yield | 140 to 180 ms, and 290 ms around a trial | Those are the ticks after their own bursts. It also ran at 1.5 times the need, and `TestThirdCopiesTrailOnASlowUplinkAndCatchUpWithoutRepair` left a copy to repair. |
+| That, with 15 ms, or without the first three ticks | The same | The sawtooth up to 36 ms started no trial. |
+| **A trial after a mean of 15 ms in all ticks, while they get under a quarter (kept)** | 140 to 175 ms, and 350 ms around a trial | In 64 s of that shortage, 83 segments roll instead of 36. At 1.4 times the need, none more. |
+
+Once third copies have yielded for a second and the queue remains, they ignore 80 ms more of it. Only the node's own queue grows with them. The trial ends if that exceeds 100 ms, or if commits lag by
+60 ms more than the queue, and the next follows after 2, 8, 32 and then 120 s. A disk's queue never counts as foreign.
+
+## Gain
+
+The highest lag of third copies in seconds, with 60 streams:
+
+| Queue | Before, after 90 s | Now, in the first 10 s | Later |
 |---|---|---|---|
-| 3, 20 or 60 | 15 ms | 0 s | 0 s |
-| 3 | 22 ms | 0.1 s | 34 s |
-| 3 | 30 ms | 0.9 s | 34 s |
-| 20 | 30 ms | 37 s | 38 s |
+| 30 ms on appends | 88 | 3.4 | 0 |
+| 90 ms on appends | 89 | 5.5 | 0 |
+| A sawtooth up to 36 ms, every 2 s | 60 | 3.2 | 0 |
+| Up to 60 ms, every 8 s | 58 | 2.9 | 0 |
+| Up to 100 ms, every 4 s | 83 | 3.7 | 0 |
+| Random up to 70 ms | 80 | 3.7 | 0 |
 
-**Cause.** A node takes itself for the cause of a queue that most of its required copies meet, and never learns that sending less did not shorten it. The ceiling then leaves optional traffic
-only its least size, and the pause leaves it one probe per second. A longer route ends as a queue once the round trip is measured again, in about 10 s.
+The first peak is the ceiling's slow recovery. Above 5 s the node refuses new sessions until the copies have caught up. A queue that varies by over 100 ms still stops third copies,
+since it is near the target of the required ones. All figures are from the simulator, in which the other traffic takes no capacity.
 
-**Tried.** A pause for the first tick alone restores the third column. But the lasting pause also protects a real overload: without it, the worst ack of
-`TestSustainedOverloadDoesNotDelayEstablishedStreams` rose from 348 to 663 ms, and `TestOverloadRefusesOnlyNewSessions` missed its throughput. It was not kept.
-
-**Open.** `TestKnownIssueThirdCopiesStopBehindAShortStandingQueue`.
+**Tests.** `TestThirdCopiesContinueBehindTheQueueOfOtherTraffic`, `TestThirdCopiesKeepYieldingOnAFullUplink`.

@@ -56,7 +56,7 @@ func (c *Controller) countUplinkBytes() (byteCount int) {
 // so one link may have no queue while required copies wait on another. The node takes itself for the cause if most
 // required copies meet a queue, or if they lag on any link whose receiver is on time.
 func (c *Controller) updateUplink(elapsed time.Duration) {
-	var queueDelays, latestQueueDelays []time.Duration
+	var queueDelays, latestQueueDelays, networkDelays []time.Duration
 	var unqueuedBytes float64
 	var isLagging bool
 	for _, link := range c.links {
@@ -66,11 +66,14 @@ func (c *Controller) updateUplink(elapsed time.Duration) {
 		unqueuedBytes += link.countUnqueuedBytes()
 		if link.requiredLag.isMeasured {
 			queueDelays, latestQueueDelays = append(queueDelays, link.getLastingQueueDelay()), append(latestQueueDelays, link.queueDelays[0])
-			isLagging = isLagging || link.receiverDelay < LateThreshold && link.getLateness() > maxOnTimeDelay
+			networkDelays = append(networkDelays, link.getNetworkQueueDelay())
+			isLagging = isLagging || link.receiverDelay < LateThreshold && link.getLateness() > maxOnTimeDelay+c.foreignQueue.toleratedDelay
 		}
 	}
-	c.hasUplinkQueue = getLowerMedian(latestQueueDelays) > minQueueDelay
-	isQueued := getLowerMedian(queueDelays) > minQueueDelay
+	c.updateForeignQueue(getLowerMedian(networkDelays), elapsed)
+	maxQueueDelay := minQueueDelay + c.foreignQueue.toleratedDelay
+	c.hasUplinkQueue = getLowerMedian(latestQueueDelays) > maxQueueDelay
+	isQueued := getLowerMedian(queueDelays) > maxQueueDelay
 	c.uplink.update(c.env.Now(), isLagging || isQueued, unqueuedBytes)
 	c.updatePacingRate(isQueued, elapsed)
 }

@@ -55,6 +55,7 @@ type Controller struct {
 	isTicking, isWakePosted bool
 	uplink                  ceiling
 	pacer                   uplinkPacer
+	foreignQueue            foreignQueue
 	// hasUplinkQueue stops optional traffic a tick before the ceiling, which ignores the stall of a single tick.
 	hasUplinkQueue bool
 	disk           diskMonitor

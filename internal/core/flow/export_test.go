@@ -8,3 +8,6 @@ func (l *Link) GetQueueDelay() time.Duration { return l.queueDelays[0] }
 func (c *Controller) RecordShortage(sessionCount int) {
 	c.shortageCount, c.shortageAt = sessionCount, c.env.Now()
 }
+
+// ToleratesForeignQueue reports a running trial.
+func (c *Controller) ToleratesForeignQueue() bool { return c.foreignQueue.toleratedDelay > 0 }

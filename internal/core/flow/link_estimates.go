@@ -99,7 +99,7 @@ func (l *Link) getLastingQueueDelay() time.Duration { return min(l.queueDelays[0
 
 // countUnqueuedBytes returns what the link would have in flight at its recent rate without a queue.
 func (l *Link) countUnqueuedBytes() float64 {
-	return l.load.bytesPerSecond * (l.getBaseLatency() + minQueueDelay/2).Seconds()
+	return l.load.bytesPerSecond * (l.getBaseLatency() + l.getForeignDelay() + minQueueDelay/2).Seconds()
 }
 
 // isSaturated reports a link that makes progress behind a standing queue.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/flow"
-	"github.com/covey-live/baton/internal/core/segment"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -111,19 +109,6 @@ func TestOptionalCopiesStopAtTheFirstTickWithAQueue(t *testing.T) {
 	require.True(t, optional.HasCapacity(flow.PriorityOptional))
 }
 
-// addStandingQueue delays every append by queueDelay, as other traffic does, however little the nodes send.
-func (c *cluster) addStandingQueue(queueDelay time.Duration) {
-	c.Network.Filter = func(packet world.Packet) world.Action {
-		if _, isAppend := packet.Message.(*segment.Append); !isAppend || packet.From.Node == packet.To {
-			return world.Deliver
-		}
-		c.AfterFunc(queueDelay, func() {
-			c.Network.Release(func(held world.Packet) bool { return held.Message == packet.Message })
-		})
-		return world.Hold
-	}
-}
-
 // An owner with a full disk sends three required copies of each stream.
 func TestOwnerWithoutItsOwnCopyKeepsUpBehindAStandingQueue(t *testing.T) {
 	c := startFiveSites(t, 60*time.Millisecond)
@@ -133,13 +118,4 @@ func TestOwnerWithoutItsOwnCopyKeepsUpBehindAStandingQueue(t *testing.T) {
 	c.addStandingQueue(50 * time.Millisecond)
 	c.RunFor(20 * time.Second)
 	require.Less(t, streams.getMaxAckDelay(), 500*time.Millisecond)
-}
-
-func TestKnownIssueThirdCopiesStopBehindAShortStandingQueue(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1270", "the third copies trail")
-	c := startFiveSites(t, 60*time.Millisecond)
-	c.establishStreams(c.Nodes[0], 3)
-	c.addStandingQueue(30 * time.Millisecond)
-	c.RunFor(20 * time.Second)
-	require.Less(t, c.getMeanCopyLag(), 2*time.Second, "the third copies trail on links with spare capacity")
 }

@@ -1,0 +1,65 @@
+package flow
+
+import "time"
+
+const (
+	// maxForeignDelay keeps the target queue of third copies at or below that of required ones.
+	maxForeignDelay = 80 * time.Millisecond
+	// A trial needs a mean queue of minForeignDelay. Keyframes cause as much only on a nearly full link.
+	minForeignDelay = 15 * time.Millisecond
+	// It also needs third copies that have yielded so much and so long that a queue of their own has drained.
+	minYieldRatio, minYieldLateness = 0.75, time.Second
+	// foreignQueueTimeout spans a cycle of a bulk TCP connection.
+	foreignQueueTimeout = 10 * time.Second
+	// The backoff quadruples with each trial that ends before the third copies have caught up.
+	minTrialBackoff, maxTrialBackoff = 2 * time.Second, 2 * time.Minute
+)
+
+// foreignQueue detects a queue that other traffic keeps on the uplink, to which third copies would yield forever. A queue that
+// remains while they yield is either that, or one of the required copies. A trial tells them apart: the third copies
+// ignore the queue, and only the node's own grows with them. See journal/bugs/k1270-third-copies-behind-a-standing-queue.md.
+type foreignQueue struct {
+	// toleratedDelay is maxForeignDelay during a trial, and otherwise 0.
+	toleratedDelay time.Duration
+	// These are moving averages of the queue, and of the part of their need that the third copies do not get.
+	meanDelay  time.Duration
+	yieldRatio float64
+	// observedAt is the last tick with a queue.
+	observedAt           time.Duration
+	nextTrialAt, backoff time.Duration
+}
+
+// updateForeignQueue takes the median queue of the required copies, without that of their disks.
+func (c *Controller) updateForeignQueue(networkDelay, elapsed time.Duration) {
+	q, now, ages := &c.foreignQueue, c.env.Now(), &c.copies.ages
+	if networkDelay > minQueueDelay {
+		q.observedAt = now
+	}
+	if !c.IsTrailing() {
+		q.backoff = 0
+	}
+	q.meanDelay = time.Duration(smooth(float64(q.meanDelay), float64(networkDelay), elapsed, rateTimeConstant))
+	q.yieldRatio = smooth(q.yieldRatio, max(0, float64(ages[0]-ages[1])/float64(elapsed)), elapsed, rateTimeConstant)
+	switch {
+	case networkDelay > minQueueDelay+maxForeignDelay, c.commits.ages[0] > networkDelay+maxOnTimeDelay: // The node lacks capacity.
+		if q.toleratedDelay > 0 {
+			q.backoff = min(max(minTrialBackoff, 4*q.backoff), maxTrialBackoff)
+			q.nextTrialAt = now + q.backoff
+		}
+		q.toleratedDelay, q.meanDelay = 0, 0
+	case now > q.observedAt+foreignQueueTimeout:
+		q.toleratedDelay = 0
+	case q.meanDelay > minForeignDelay && q.yieldRatio > minYieldRatio && ages[0] > minYieldLateness && now >= q.nextTrialAt:
+		q.toleratedDelay = maxForeignDelay
+	}
+}
+
+// getForeignDelay returns the part of the link's queue to which optional traffic does not yield.
+func (l *Link) getForeignDelay() time.Duration {
+	if !l.isOutbound() {
+		return 0
+	}
+	return min(l.controller.foreignQueue.toleratedDelay, l.getNetworkQueueDelay())
+}
+
+func (l *Link) getNetworkQueueDelay() time.Duration { return max(0, l.queueDelays[0]-l.diskDelay) }
