@@ -24,7 +24,7 @@ type options struct {
 	duration                                time.Duration
 	streamCount                             int
 	injectsFaults, checksTiming, keepsFiles bool
-	isLarge                                 bool
+	isLarge, readsOutputs                   bool
 }
 
 func main() {
@@ -36,6 +36,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 2*time.Minute, "time in which faults start")
 	flag.IntVar(&o.streamCount, "streams", 16, "number of concurrent streams")
 	flag.BoolVar(&o.isLarge, "large", false, "run 15 nodes, instead of the topology of the seed")
+	flag.BoolVar(&o.readsOutputs, "outputs", false, "add two video streams, one live first, and read them as SRT, RTMP, MP4 and Low-Latency HLS")
 	flag.BoolVar(&o.injectsFaults, "faults", true, "inject faults")
 	flag.BoolVar(&o.checksTiming, "timing", true, "check the limits of 2 s and 3 s")
 	flag.BoolVar(&o.keepsFiles, "keep", false, "keep the history and the logs of a run without violations")

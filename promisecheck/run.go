@@ -24,13 +24,17 @@ func recordRun(o options, directory string) (*history.History, error) {
 	defer nodes.Close()
 	clients := &load.Load{
 		Cluster: nodes, History: record, Directory: directory, AgentExecutables: []string{o.executable},
-		StreamCount: o.streamCount, Seed: o.seed,
+		StreamCount: o.streamCount, Seed: o.seed, ReadsOutputs: o.readsOutputs,
 	}
 	if o.oldExecutable != "" {
 		clients.AgentExecutables = append(clients.AgentExecutables, o.oldExecutable)
 	}
 	defer clients.StartWebhook()()
-	err = nodes.Start(load.WebhookSettings)
+	settings := load.WebhookSettings
+	if o.readsOutputs {
+		settings += "\n" + load.OutputSettings
+	}
+	err = nodes.Start(settings)
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +57,7 @@ func recordRun(o options, directory string) (*history.History, error) {
 	schedule.RunWithoutSite(func(remaining []*cluster.Node) {
 		clients.AuditStreams(remaining)
 		clients.ReadRemainders()
+		clients.ReadRecordings(remaining)
 	})
 	clients.WaitForEvents()
 	clients.ListAllBroadcasts()

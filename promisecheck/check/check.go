@@ -42,6 +42,10 @@ func CheckHistory(record *history.History, checksTiming bool) *Report {
 	r.Coverage["checker_stalls"] = len(record.Stalls)
 	for _, name := range slices.Sorted(maps.Keys(record.Streams)) {
 		s := newStream(record, record.Streams[name], r)
+		if s.Video != nil {
+			s.checkVideo(checksTiming)
+			continue
+		}
 		s.checkLiveReads()
 		s.checkDurability()
 		s.checkResumes()

@@ -43,6 +43,8 @@ type Cluster struct {
 	Token      string
 	CAFile     string
 	ClientHost *packetnet.Host
+	// UplinkHost is a client host behind a slow link.
+	UplinkHost *packetnet.Host
 	// HTTPClient connects from ClientHost.
 	HTTPClient *http.Client
 
@@ -59,6 +61,10 @@ func Install(directory, executable string, topology []string, record *history.Hi
 		}
 	}()
 	c.ClientHost, err = c.network.addHost(clientIndex)
+	if err != nil {
+		return c, err
+	}
+	c.UplinkHost, err = c.network.addHost(uplinkIndex)
 	if err != nil {
 		return c, err
 	}
@@ -161,12 +167,24 @@ func (c *Cluster) Call(ctx context.Context, node *Node, method, path string, rep
 
 // Open sends a request with Token from ClientHost.
 func (c *Cluster) Open(ctx context.Context, node *Node, method, path string) (*http.Response, error) {
+	return c.OpenWithClient(ctx, c.HTTPClient, node, method, path)
+}
+
+// NewPlayerClient returns a client on ClientHost that reuses its connections, without which it could not load five parts per second.
+func (c *Cluster) NewPlayerClient() *http.Client {
+	transport := c.HTTPClient.Transport.(*http.Transport).Clone()
+	transport.DisableKeepAlives = false
+	return &http.Client{Transport: transport}
+}
+
+// OpenWithClient is Open with another client than HTTPClient.
+func (c *Cluster) OpenWithClient(ctx context.Context, client *http.Client, node *Node, method, path string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, node.URL+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
-	return c.HTTPClient.Do(request)
+	return client.Do(request)
 }
 
 // PrepareQUIC returns a new UDP socket on ClientHost, and what else a QUIC connection to node needs.

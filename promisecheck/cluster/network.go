@@ -8,8 +8,8 @@ import (
 	"github.com/covey-live/baton/internal/testkit/packetnet"
 )
 
-// clientIndex is the host index of the clients. Nodes have lower ones.
-const clientIndex = 15
+// clientIndex and uplinkIndex are the host indexes of the clients. Nodes have lower ones.
+const clientIndex, uplinkIndex = 15, 16
 
 // lossRule returns the loss rate from one host index to another.
 type lossRule func(source, destination int) float64
@@ -17,12 +17,14 @@ type lossRule func(source, destination int) float64
 type network struct {
 	*packetnet.Network
 	mutex  sync.RWMutex
-	delays [clientIndex + 1][clientIndex + 1]time.Duration
+	delays [uplinkIndex + 1][uplinkIndex + 1]time.Duration
 	rules  map[*lossRule]bool
+	// uplinkBottleneck limits what the host with uplinkIndex sends.
+	uplinkBottleneck *packetnet.Bottleneck
 }
 
 func newNetwork() *network {
-	n := &network{rules: map[*lossRule]bool{}}
+	n := &network{rules: map[*lossRule]bool{}, uplinkBottleneck: newUplinkBottleneck()}
 	n.Network = packetnet.New(packetnet.Config{FindPath: n.findPath})
 	return n
 }
@@ -40,8 +42,10 @@ func (n *network) setDelays(nodes []*Node) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for i, source := range nodes {
-		n.delays[i][clientIndex] = time.Duration(10+i%3*10) * time.Millisecond
-		n.delays[clientIndex][i] = n.delays[i][clientIndex]
+		for _, client := range []int{clientIndex, uplinkIndex} {
+			n.delays[i][client] = time.Duration(10+i%3*10) * time.Millisecond
+			n.delays[client][i] = n.delays[i][client]
+		}
 		for j, destination := range nodes {
 			if source.region != destination.region {
 				n.delays[i][j] = time.Duration(20+(i+j)%5*10) * time.Millisecond
@@ -54,12 +58,15 @@ func (n *network) setDelays(nodes []*Node) {
 
 func (n *network) findPath(sourceAddress, destinationAddress netip.Addr) packetnet.Path {
 	source, destination := int(sourceAddress.As4()[2]), int(destinationAddress.As4()[2])
-	if max(source, destination) > clientIndex {
+	if max(source, destination) > uplinkIndex {
 		return packetnet.Path{LossRate: 1}
 	}
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	path := packetnet.Path{Delay: n.delays[source][destination]}
+	if source == uplinkIndex {
+		path.Bottleneck = n.uplinkBottleneck
+	}
 	for rule := range n.rules {
 		path.LossRate = max(path.LossRate, (*rule)(source, destination))
 	}

@@ -96,6 +96,9 @@ func PanicOnError(err error) {
 	}
 }
 
+// GetEndpoint returns the address of the node with port.
+func (n *Node) GetEndpoint(port string) string { return getAddress(n.index).String() + ":" + port }
+
 // GetPath returns the path of a file in the node's configuration directory.
 func (n *Node) GetPath(name string) string { return filepath.Join(n.directory, name) }
 

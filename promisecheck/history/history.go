@@ -65,6 +65,8 @@ type Stream struct {
 	ListedBroadcasts []Broadcast
 	// Agent is set if `baton publish` was the only publisher.
 	Agent *AgentRun
+	// Video is set for a stream of real media formats, which has no Sessions or Agent.
+	Video *Video
 }
 
 // Audit is the result of reading everything retained, after all publishers have stopped. Its

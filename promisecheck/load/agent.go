@@ -33,11 +33,7 @@ func (a *actor) runAgent(ctx context.Context, executable string) {
 		arguments = append(arguments, "--spool-directory", spoolDirectory)
 		run.WasKilled = a.drawChance(2)
 	}
-	var urls []string
-	for _, index := range a.random.Perm(len(a.Cluster.Nodes)) {
-		urls = append(urls, a.Cluster.Nodes[index].URL)
-	}
-	environment := []string{"GOMAXPROCS=2", "BATON_SERVER=" + strings.Join(urls, ","), "BATON_TOKEN=" + a.Cluster.Token, "BATON_CA_FILE=" + a.Cluster.CAFile}
+	environment := a.buildClientEnvironment()
 	logPath := filepath.Join(a.Directory, a.stream.Name+".log")
 	reader, writer, err := os.Pipe()
 	cluster.PanicOnError(err)
@@ -59,6 +55,15 @@ func (a *actor) runAgent(ctx context.Context, executable string) {
 	}
 	run.End = a.History.Now()
 	a.stream.Agent = run
+}
+
+// buildClientEnvironment lists the nodes in a random order.
+func (a *actor) buildClientEnvironment() []string {
+	var urls []string
+	for _, index := range a.random.Perm(len(a.Cluster.Nodes)) {
+		urls = append(urls, a.Cluster.Nodes[index].URL)
+	}
+	return []string{"GOMAXPROCS=2", "BATON_SERVER=" + strings.Join(urls, ","), "BATON_TOKEN=" + a.Cluster.Token, "BATON_CA_FILE=" + a.Cluster.CAFile}
 }
 
 func (a *actor) writeInput(ctx context.Context, writer *os.File, run *history.AgentRun) {

@@ -160,7 +160,7 @@ func (a *actor) readLiveData(ctx context.Context, read *history.Read, query stri
 		_ = json.NewDecoder(response.Body).Decode(&read.Failure) // A truncated error is no reply.
 		return ""
 	}
-	a.readChunks(response.Body, read)
+	a.readChunks(response.Body, read, nil)
 	return response.Header.Get("Baton-Broadcast-Offset")
 }
 

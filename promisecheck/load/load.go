@@ -26,6 +26,8 @@ type Load struct {
 	AgentExecutables []string
 	StreamCount      int
 	Seed             uint64
+	// ReadsOutputs adds two video streams, and requires OutputSettings.
+	ReadsOutputs bool
 }
 
 // actor is one goroutine's access to a stream.
@@ -59,6 +61,10 @@ func (l *Load) Run(ctx context.Context) {
 	}
 	for index := range l.StreamCount / 4 {
 		group.Go(func() { l.runLiveStream(ctx, index) })
+	}
+	if l.ReadsOutputs {
+		group.Go(func() { l.runVideoStream(ctx, "video-in-order", false) })
+		group.Go(func() { l.runVideoStream(ctx, "video-live-first", true) })
 	}
 	group.Wait()
 }

@@ -67,7 +67,7 @@ func (a *actor) readData(ctx context.Context, node *cluster.Node, read *history.
 		}
 	}
 	if !read.IsRaw {
-		a.readChunks(response.Body, read)
+		a.readChunks(response.Body, read, nil)
 		return
 	}
 	body, err := io.ReadAll(response.Body)
@@ -91,7 +91,8 @@ func (a *actor) encodeQuery(read *history.Read) string {
 	return query.Encode()
 }
 
-func (a *actor) readChunks(body io.Reader, read *history.Read) {
+// readChunks also passes each chunk to onChunk, unless that is nil.
+func (a *actor) readChunks(body io.Reader, read *history.Read, onChunk func(wire.Frame)) {
 	for !read.IsComplete && read.Code == "" {
 		var size uint32
 		err := binary.Read(body, binary.BigEndian, &size)
@@ -118,6 +119,9 @@ func (a *actor) readChunks(body io.Reader, read *history.Read) {
 				At: a.History.Now(), Offset: header.Offset, Length: int64(header.Length), Epoch: header.Epoch,
 				Checksum: header.Checksum, Attempt: header.Attempt, Flags: header.Flags,
 			})
+			if onChunk != nil {
+				onChunk(frame)
+			}
 		}
 	}
 }

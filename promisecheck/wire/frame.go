@@ -63,8 +63,9 @@ type ChunkHeader struct {
 
 // Frame has the fields of every frame that a node sends.
 type Frame struct {
-	Type   byte        `json:"-"`
-	Header ChunkHeader `json:"-"`
+	Type    byte        `json:"-"`
+	Header  ChunkHeader `json:"-"`
+	Payload []byte      `json:"-"`
 	history.Failure
 	ResumeToken     string              `json:"resume_token"`
 	Node            string              `json:"node"`
@@ -134,8 +135,8 @@ func DecodeFrame(data []byte) (frame Frame, err error) {
 		}
 	case Chunk:
 		headerBytes, err := binary.Decode(body, binary.BigEndian, &frame.Header)
-		payload := body[headerBytes:]
-		isValid = err == nil && len(payload) == int(frame.Header.Length) && history.ComputeChecksum(payload) == frame.Header.Checksum
+		frame.Payload = body[headerBytes:]
+		isValid = err == nil && len(frame.Payload) == int(frame.Header.Length) && history.ComputeChecksum(frame.Payload) == frame.Header.Checksum
 	default:
 		isValid = false
 	}
