@@ -156,10 +156,14 @@ func (f *Feed) getEndNumber() int64 { return f.firstNumber + int64(len(f.entries
 
 // getJoinNumber returns the number from which the next keyframe is at or after the latest one.
 func (f *Feed) getJoinNumber() int64 {
-	if f.joinNumber < 0 {
+	switch {
+	case f.joinNumber >= 0:
+		return f.joinNumber
+	case f.markNumber >= f.firstNumber: // The next picture may be the keyframe of that mark.
+		return f.markNumber
+	default:
 		return f.getEndNumber()
 	}
-	return f.joinNumber
 }
 
 // hasFailed requires the mutex. The frames before the end of a broadcast that has timed out are still valid.
