@@ -15,6 +15,7 @@ import (
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mp4"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -53,6 +54,9 @@ func TestFileHasEveryFrame(t *testing.T) {
 		"regular", "video-only", "audio-only", "h265-open-gop", "h264-sets-once", "new-resolution", "timestamp-wrap", "jump-back-in-gop", "video-pauses", "audio-pauses", "late-declared-video",
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "regular" {
+				testenv.SkipSlowTest(t)
+			}
 			t.Parallel()
 			input := mediatest.Samples[name].Encode(t)
 			require.Equal(t, mediatest.HashDecodedFrames(t, input), mediatest.HashDecodedFrames(t, convertChunks(t, mediatest.SplitLog(t, input), false)))
@@ -117,6 +121,7 @@ func TestInputThatNoFileCanHoldIsRefused(t *testing.T) {
 }
 
 func TestMemoryDoesNotGrowWithTheLength(t *testing.T) {
+	testenv.SkipSlowTest(t)
 	const sessionCount = int(time.Hour / (8 * time.Second))
 	measureHeap := func() int64 {
 		var statistics runtime.MemStats
