@@ -112,7 +112,8 @@ func TestLivePlaylistBlocksAndHasTheSameFilesOnEveryNode(t *testing.T) {
 	file := liveFilePattern.FindAllString(playlist, -1)[1]
 	name, query, _ := strings.Cut(file, "?")
 	cluster.getLiveFile(late, name, http.StatusForbidden)
-	cluster.getLiveFile(late, "part-0-0-0123456789abcdef.m4s?"+query, http.StatusForbidden)
+	cluster.getLiveFile(late, "part-0-0-none-0123456789abcdef.m4s?"+query, http.StatusForbidden)
+	cluster.getLiveFile(late, strings.Replace(file, "opus_1", "opus_2", 1), http.StatusForbidden)
 	cluster.getLiveFile(late, "live.m3u8", http.StatusUnauthorized)
 	cluster.getLiveFile(late, "live.m3u8?token="+issueStreamToken(t, cluster.Keyring, "news", auth.ActionPublish, time.Hour), http.StatusForbidden)
 	cluster.getLiveFile(late, livePath+"&_HLS_msn=1000", http.StatusBadRequest)
@@ -158,6 +159,21 @@ func TestNodeThatStartsInAnAudioPauseServesTheSameLiveFiles(t *testing.T) {
 				actual, _ := cluster.getLiveFile(late, file, http.StatusOK)
 				require.True(t, expected == actual, file)
 			}
+		})
+	}
+}
+
+func TestBrowserPlaysLivePlaylistThroughAnAudioPause(t *testing.T) {
+	t.Parallel()
+	for name, audioOptions := range map[string]string{"AAC": aacOptions, "Opus": "-map 1 -c:a libopus "} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			clip := encodeClip(t, 90, h264Options+audioOptions+`-af aselect=lt(mod(t\,5)\,2) -max_interleave_delta 0`)
+			_, url := cluster.startAgent(cluster.Nodes[:3], "news", "srt")
+			startFFmpeg(t, clip, url)
+			cluster.waitForCommit(cluster.Nodes[4], "news", 1)
+			cluster.startBrowserScript("live_pause.js").requireSuccess()
 		})
 	}
 }

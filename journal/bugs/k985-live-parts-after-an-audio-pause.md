@@ -14,7 +14,7 @@ a node that started before it and one that started in it served different bytes 
 
 **Choice.** The first half of the last option. If a node's first segment lacks its declared audio, the node reads the format from the first segment
 of the timeline, which has every track that the timeline started with. If that segment is unavailable, the request fails.
-The missing silence is [K986](k986-live-pause-of-one-track.md).
+The silence, and the 404 below, are the subject of [K986](k986-live-pause-of-one-track.md).
 
 **The rest.** That lookup cannot be complete: retention may have trimmed all earlier audio. A test that starts a packager at each segment also found
 different bytes where the audio starts late, with no retention. No lookup can restore trimmed frames, so the name of each part and segment now has a hash of

@@ -1,6 +1,36 @@
 # K986: a pause of one track in `live.m3u8`
 
-**Problem.** A browser plays only times that both tracks have. The packager writes only stored frames, so a pause of one track stalls the player.
+**Problem.** A browser plays only times that both tracks have. The packager wrote only stored frames, so a pause of one track stalled the player. And a node that
+found the audio [trimmed](k985-live-parts-after-an-audio-pause.md) replied 404 to the parts that other nodes listed.
 
-**Choice.** Open. `index.m3u8` fills a complete segment. A part is published after 0.2 s, when ffmpeg's muxer may still hold 0.5 s of audio,
-so the packager cannot yet tell a pause from late audio. Filler needs a rule for that delay which depends only on the log.
+## Silence
+
+A part is published after 0.2 s, when ffmpeg's muxer may still hold 0.7 s of audio. The rule must tell that from a pause, and depend only on the log.
+
+| Rule | Result |
+|---|---|
+| Fill when the audio's timestamps are 0.9 s behind the video's | It would replace all audio of an encoder that sends it later than that. |
+| Keep the distance that the tracks had before the pause | It depends on frames that a later node lacks. |
+| **Fill when no audio has arrived during 0.9 s of video (kept)** | Silent frames start at multiples of their duration, so the state of any two nodes is equal after one segment. |
+
+That state is in the hash of each name, and a node now loads at least three segments, of which it does not list the first. Stored audio at a time with silence is omitted, since
+a browser that sees a decode time step back discards the video up to the next keyframe.
+
+## The files of another node
+
+| Option | Result |
+|---|---|
+| Search further back | Nothing restores trimmed frames. |
+| One format for all silence | Every viewer of 44.1 kHz would lose up to a GOP of audio after each pause. |
+| Adopt the format of a request | The node's own viewers would see listed names change. |
+| **Put the format in the name (kept)** | A node with another format packages the stream once more with that one, while it is requested. The signature covers the format. |
+
+A node without any format now declares a track of stereo at 48 kHz, since hls.js fails on a track that is added later. A difference that remains, as in the oldest retained segment, is a 503.
+
+**Tests.** `TestPauseOfTheAudioLeavesNoGapInItsTrack`, `TestNodeThatFindsTheAudioTrimmedServesTheFilesOfAnother`, `TestBrowserPlaysLivePlaylistThroughAnAudioPause`.
+
+## Open: a pause of the video
+
+No picture repeats the last one without transcoding, so `index.m3u8` repeats all frames since the keyframe, up to 4 MiB, in each segment. In each part that would be 20 MiB/s.
+Once per segment, the parts of a pause last 4 s, and the player falls that far behind. It also needs new times for the frames that the encoder has held, and a history
+that reaches the previous keyframe. None of this was built. `TestKnownIssuePauseOfTheVideoLeavesAGapInItsTrack` shows the gap.

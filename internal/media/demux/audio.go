@@ -19,6 +19,16 @@ const (
 
 var aacSampleRates = [16]int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
 
+// NewAACFormat returns the format of the frames whose ADTS header has config.
+func NewAACFormat(config mpeg4audio.AudioSpecificConfig) *Format {
+	return &Format{Codec: mpegts.AAC, SampleRate: config.SampleRate, ChannelCount: int(config.ChannelConfig + config.ChannelConfig/7), AAC: config}
+}
+
+// NewOpusFormat returns the format of an Opus track.
+func NewOpusFormat(channelCount int) *Format {
+	return &Format{Codec: mpegts.Opus, SampleRate: opusSampleRate, ChannelCount: channelCount}
+}
+
 // audioHeader describes the frame at the start of some bytes. frameBytes is 0 if none starts there,
 // and may exceed them.
 type audioHeader struct {
@@ -89,7 +99,7 @@ func parseADTSHeader(data []byte) (header audioHeader) {
 		return audioHeader{}
 	}
 	config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectType(data[2]>>6 + 1), SampleRate: aacSampleRates[data[2]>>2&15], ChannelConfig: data[2]&1<<2 | data[3]>>6}
-	header.format = Format{SampleRate: config.SampleRate, ChannelCount: int(config.ChannelConfig + config.ChannelConfig/7), AAC: config}
+	header.format = *NewAACFormat(config)
 	header.headerBytes, header.sampleCount = adtsHeaderBytes, mpeg4audio.SamplesPerAccessUnit
 	header.frameBytes = int(data[3]&3)<<11 | int(data[4])<<3 | int(data[5]>>5)
 	if hasCRC := data[1]&1 == 0; hasCRC {
@@ -104,7 +114,7 @@ func (t *track) parseOpusHeader(data []byte) audioHeader {
 	if err != nil {
 		return audioHeader{}
 	}
-	return audioHeader{frameBytes - len(unit.Packet), frameBytes, int(opus.PacketDuration2(unit.Packet)), Format{SampleRate: opusSampleRate, ChannelCount: t.entry.GetOpusChannelCount()}}
+	return audioHeader{frameBytes - len(unit.Packet), frameBytes, int(opus.PacketDuration2(unit.Packet)), *NewOpusFormat(t.entry.GetOpusChannelCount())}
 }
 
 func parseMPEGAudioHeader(data []byte) audioHeader {

@@ -9,12 +9,13 @@ import (
 )
 
 const (
-	// minAudioGapTicks exceeds the audio that ffmpeg collects in one PES packet. A shorter segment may
+	// MinAudioGapTicks exceeds the audio that ffmpeg collects in one PES packet. A shorter segment may
 	// have no audio although the track continues.
-	minAudioGapTicks = mpegts.ClockRate * 9 / 10
-	// Players skip a gap below minStartGapTicks. maxStartGapTicks exceeds the audio that package media
-	// puts before a keyframe; a longer gap is a jump.
-	minStartGapTicks, maxStartGapTicks = mpegts.ClockRate / 4, 12 * mpegts.ClockRate
+	MinAudioGapTicks = mpegts.ClockRate * 9 / 10
+	// MinStartGapTicks is the shortest gap that players do not skip.
+	MinStartGapTicks = mpegts.ClockRate / 4
+	// maxStartGapTicks exceeds the audio that package media puts before a keyframe; a longer gap is a jump.
+	maxStartGapTicks = 12 * mpegts.ClockRate
 	// A filler picture must have the bytes that mpegts.EncodePES needs, and is cached with its segment.
 	minPictureBytes, maxPictureBytes = 16, 1 << 20
 	// fillerCompression shortens filler that must precede a delayed track. The shortest segment then has
@@ -24,7 +25,7 @@ const (
 
 // measureStartGap returns the ticks from startTicks to endTicks if they need filling, and otherwise 0.
 func measureStartGap(startTicks, endTicks int64) int64 {
-	if gap := mpegts.WrapTicks(endTicks - startTicks); gap >= minStartGapTicks && gap <= maxStartGapTicks {
+	if gap := mpegts.WrapTicks(endTicks - startTicks); gap >= MinStartGapTicks && gap <= maxStartGapTicks {
 		return gap
 	}
 	return 0
@@ -53,7 +54,7 @@ func (c *Content) fillAudioStart(l *lookup, own *frameSummary) {
 }
 
 func (s *frameSummary) lacksAudio() bool {
-	return s.video.pesCount > 0 && s.audio.pesCount == 0 && (s.audio.PID == 0 || s.video.duration >= minAudioGapTicks)
+	return s.video.pesCount > 0 && s.audio.pesCount == 0 && (s.audio.PID == 0 || s.video.duration >= MinAudioGapTicks)
 }
 
 // fillMissingTrack gives a segment the track that it lacks and other segments of its broadcast have. A browser
@@ -171,7 +172,7 @@ func (c *Content) newFillerLimit(l *lookup, found reference, isVideo, isAudioPau
 
 // isHeldAudio reports whether audio, of the segment at start, is short and precedes a pause or timelineEnd.
 func (l *lookup) isHeldAudio(audio trackSummary, start, timelineEnd protocol.Offset) bool {
-	if audio.pesCount == 0 || audio.duration >= minAudioGapTicks {
+	if audio.pesCount == 0 || audio.duration >= MinAudioGapTicks {
 		return false
 	}
 	nextStart := l.findSegmentAfter(start+1, timelineEnd)

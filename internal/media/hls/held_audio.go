@@ -9,8 +9,8 @@ import (
 
 // mayHaveHeldAudio reports short AAC audio that is far behind the video, and precedes a pause or the end of the segment.
 func (s *frameSummary) mayHaveHeldAudio() bool {
-	isLate := s.video.pesCount > 0 && s.audio.pesCount > 0 && mpegts.WrapTicks(s.video.startTicks-s.audio.startTicks) >= minAudioGapTicks
-	return isLate && s.audio.Codec == mpegts.AAC && (s.resumedAudio.pesCount > 0 || s.audio.duration < minAudioGapTicks)
+	isLate := s.video.pesCount > 0 && s.audio.pesCount > 0 && mpegts.WrapTicks(s.video.startTicks-s.audio.startTicks) >= MinAudioGapTicks
+	return isLate && s.audio.Codec == mpegts.AAC && (s.resumedAudio.pesCount > 0 || s.audio.duration < MinAudioGapTicks)
 }
 
 // omitHeldAudio returns the summary of the segment at start without the audio that a muxer has held during a

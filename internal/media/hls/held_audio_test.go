@@ -52,7 +52,7 @@ func TestHeldAudioDoesNotOverlapTheSilence(t *testing.T) {
 				_, files := downloadReplay(t, log)
 				served := slices.Concat(files...)
 				require.Empty(t, mediatest.ListCounterJumps(served, false))
-				require.Less(t, slices.Max(listAudioGaps(served)), int64(minAudioGapTicks/2))
+				require.Less(t, slices.Max(listAudioGaps(served)), int64(MinAudioGapTicks/2))
 			})
 		}
 	}

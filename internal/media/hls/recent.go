@@ -8,6 +8,9 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+// minRecentSegments are an incomplete segment, a complete one, and one that supplies the state of the audio at its start.
+const minRecentSegments = 3
+
 // RecentSegments is a suffix of the segments of the latest broadcast. The last may be incomplete.
 type RecentSegments struct {
 	Segments []Segment
@@ -17,6 +20,7 @@ type RecentSegments struct {
 }
 
 // ListRecentSegments returns the segments that start at or after offset, and those of minDuration before them.
+// It returns at least minRecentSegments if the broadcast has them.
 func (s *Service) ListRecentSegments(ctx context.Context, stream string, offset protocol.Offset, minDuration time.Duration) (RecentSegments, error) {
 	snapshot, err := s.resolveSnapshot(ctx, stream)
 	if err != nil {
@@ -27,7 +31,7 @@ func (s *Service) ListRecentSegments(ctx context.Context, stream string, offset 
 	for source.parts = []index{last}; err == nil; {
 		segments := slices.DeleteFunc(slices.Collect(splitSegments(source.parts, true)), func(segment Segment) bool { return segment.Start < source.start })
 		first, duration := len(segments), time.Duration(0)
-		for first > 0 && duration < minDuration {
+		for first > 0 && (duration < minDuration || len(segments)-first < minRecentSegments) {
 			first--
 			if segments[first].Start < offset {
 				duration += segments[first].Duration

@@ -83,7 +83,7 @@ func addsTracks(before, after []mpegts.Track) bool {
 type frameSummary struct {
 	program      *mpegts.Program
 	video, audio trackSummary
-	// resumedAudio is the part of audio after a pause that begins within minAudioGapTicks of its start.
+	// resumedAudio is the part of audio after a pause that begins within MinAudioGapTicks of its start.
 	resumedAudio    trackSummary
 	audioFormat     mpegts.AudioFormat
 	startsWithAudio bool
@@ -104,7 +104,7 @@ type trackSummary struct {
 	// pesCount PES packets have timestamps. The last is duration after startTicks.
 	pesCount             int
 	startTicks, duration int64
-	// resumeDelay is the time from startTicks to the end of an audio pause that begins within minAudioGapTicks of it, or 0.
+	// resumeDelay is the time from startTicks to the end of an audio pause that begins within MinAudioGapTicks of it, or 0.
 	resumeDelay int64
 	// These are the stored decode times of the first two and the last two PES packets.
 	initialTicks, finalTicks [2]int64
@@ -112,7 +112,7 @@ type trackSummary struct {
 
 // isEarlyResume reports whether a next PES packet at ticks would set resumeDelay.
 func (t trackSummary) isEarlyResume(ticks int64) bool {
-	return t.duration < minAudioGapTicks && mpegts.WrapTicks(ticks-t.startTicks)-t.duration >= minAudioGapTicks
+	return t.duration < MinAudioGapTicks && mpegts.WrapTicks(ticks-t.startTicks)-t.duration >= MinAudioGapTicks
 }
 
 // getEndTicks assumes that the last PES packet has the mean duration of the others.

@@ -23,8 +23,9 @@ const (
 
 // initSegment is immutable. Its name is a hash of its data.
 type initSegment struct {
-	name string
-	data []byte
+	name  string
+	audio AudioName
+	data  []byte
 }
 
 type part struct {
@@ -39,9 +40,9 @@ type segment struct {
 	// mark is the header of its first chunk.
 	mark protocol.ChunkHeader
 	init *initSegment
-	// trackHash identifies the tracks that its parts carry. Those depend on frames before the segment,
-	// which a node that starts later may find trimmed, so the name of each file includes it.
-	trackHash  string
+	// stateHash identifies all that its parts take from frames before the segment, which a node that
+	// starts later may lack. The name of each file includes it.
+	stateHash  string
 	parts      []part
 	duration   time.Duration
 	byteCount  int
@@ -56,6 +57,7 @@ type packager struct {
 	segments []segment
 	// formats belongs to the last of segments, and latestFormats to the last frames.
 	formats, latestFormats mp4.Formats
+	silence                silenceFiller
 
 	// sequence belongs to the last mark.
 	sequence hls.Sequence
@@ -124,6 +126,7 @@ func (p *packager) addMark(mark protocol.ChunkHeader) {
 	if isDiscontinuity {
 		p.closeSegment(nil)
 		p.sequence.Discontinuity++
+		p.silence = silenceFiller{}
 	}
 	p.awaitsAudio = isFirst || isDiscontinuity || (p.awaitsAudio && !p.isOpen())
 	if isDiscontinuity && mark.Flags&protocol.FlagSplit == 0 {
@@ -155,12 +158,23 @@ func (p *packager) openNext() {
 		return
 	}
 	p.closeSegment(nil)
+	videoIndex := slices.IndexFunc(p.nextFrames, func(frame *demux.Frame) bool { return frame.TrackIndex == demux.VideoTrack })
+	if videoIndex >= 0 && p.latestFormats[demux.FirstAudioTrack] == nil {
+		p.latestFormats[demux.FirstAudioTrack] = guessAudioFormat(p.nextFrames[videoIndex])
+	}
 	p.formats = p.latestFormats
 	data, err := p.formats.EncodeInit()
 	if err != nil {
 		p.err = err
 	}
-	p.next.init, p.next.trackHash = &initSegment{computeHash(data), data}, computeHash(p.formats.DescribeTracks())
+	p.next.init = &initSegment{computeHash(data), getAudioName(p.formats[demux.FirstAudioTrack]), data}
+	if videoIndex >= 0 && !p.silence.hasStarted && p.formats[demux.FirstAudioTrack] != nil {
+		hasAudio := slices.ContainsFunc(p.nextFrames, func(frame *demux.Frame) bool {
+			return frame.TrackIndex == demux.FirstAudioTrack && p.formats.CanDecode(frame)
+		})
+		p.silence.start(p.nextFrames[videoIndex].DecodeTicks, hasAudio)
+	}
+	p.next.stateHash = computeHash(append(p.formats.DescribeTracks(), p.silence.describeState()...))
 	frames := p.nextFrames
 	p.segments, p.next, p.nextFrames, p.heldBytes = append(p.segments, *p.next), nil, nil, 0
 	for _, frame := range frames {
@@ -211,9 +225,15 @@ func (p *packager) closeSegment(successor *demux.Frame) {
 func (p *packager) closePart(endTicks int64) {
 	const partNumberBits = 9 // A segment has at most 60 s, or 300 parts.
 	open := &p.segments[len(p.segments)-1]
+	frames := p.partFrames
+	if p.silence.hasStarted {
+		frames = slices.DeleteFunc(slices.Clone(frames), func(frame *demux.Frame) bool { return !p.formats.CanDecode(frame) })
+		// One picture with a wrong timestamp is at only one end of the part.
+		frames = p.silence.fillPart(frames, p.formats[demux.FirstAudioTrack], min(endTicks, p.firstMain.DecodeTicks+partTargetTicks))
+	}
 	data, err := p.formats.EncodeFragment(mp4.Fragment{
 		SequenceNumber: uint32(open.Media<<partNumberBits) + uint32(len(open.parts)) + 1,
-		Frames:         p.partFrames, EndTicks: endTicks, ShiftTicks: int64(1+open.Discontinuity%timelineCycleLength) * timelineDistanceTicks,
+		Frames:         frames, EndTicks: endTicks, ShiftTicks: int64(1+open.Discontinuity%timelineCycleLength) * timelineDistanceTicks,
 	})
 	if err != nil {
 		p.err = err

@@ -8,21 +8,22 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
 
 func packageChunks(t *testing.T, chunks []protocol.Chunk, sequence hls.Sequence) []segment {
+	return runPackager(t, &packager{first: hls.Segment{Start: chunks[0].Offset, Sequence: sequence}}, chunks)
+}
+
+func runPackager(t *testing.T, p *packager, chunks []protocol.Chunk) []segment {
 	var demuxer demux.Demuxer
-	p := &packager{first: hls.Segment{Start: chunks[0].Offset, Sequence: sequence}}
 	addFrames := func(frames []demux.Frame, err error) {
 		require.NoError(t, err)
 		for _, frame := range frames {
@@ -137,16 +138,4 @@ func TestSegmentBeforeADiscontinuityIsListedAsCompleteOnlyWithItsTag(t *testing.
 		}
 	}
 	require.Len(t, previous, 8)
-}
-
-func TestKnownIssuePauseOfTheAudioLeavesAGapInItsTrack(t *testing.T) {
-	knownissue.ExpectFailure(t, "K986", "a segment has no audio")
-	for _, listed := range packageChunks(t, mediatest.SplitLog(t, mediatest.Samples["audio-pauses"].Encode(t)), hls.Sequence{}) {
-		hasAudio := slices.ContainsFunc(listed.parts, func(next part) bool {
-			var fragments fmp4.Parts
-			require.NoError(t, fragments.Unmarshal(next.data))
-			return len(fragments[0].Tracks) == 2
-		})
-		require.True(t, hasAudio, "a segment has no audio: %d", listed.Media)
-	}
 }

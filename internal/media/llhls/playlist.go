@@ -90,7 +90,7 @@ func (p *Playlist) encodeText(sign Signer) []byte {
 		if listed.mark.Time != 0 {
 			listedAt = time.UnixMilli(listed.mark.Time)
 		}
-		query := sign(File{Kind: SegmentFile, Offset: listed.mark.Offset}.GetScope(), listedAt)
+		query := sign(listed.describeFile(SegmentFile, 0).GetScope(), listedAt)
 		// A tag applies to the next segment, which a player knows only once it has a part.
 		if len(listed.parts) > 0 || listed.isComplete {
 			text, initURL = p.appendSegmentTags(text, index, initURL, sign, listedAt)
@@ -119,7 +119,7 @@ func (p *Playlist) appendSegmentTags(text []byte, index int, previousInitURL str
 	for range listed.Discontinuity - p.segments[max(index-1, 0)].Discontinuity {
 		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 	}
-	file := File{Kind: InitFile, Hash: listed.init.name}
+	file := File{Kind: InitFile, Audio: listed.init.audio, Hash: listed.init.name}
 	initURL = file.String() + "?" + sign(file.GetScope(), listedAt)
 	if initURL != previousInitURL {
 		text = fmt.Appendf(text, "#EXT-X-MAP:URI=\"%s\"\n", initURL)

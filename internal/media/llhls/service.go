@@ -4,6 +4,7 @@
 //   - Segments have the bounds and numbers of those of package hls.
 //   - The bytes of a file are a function of its name and the committed log, so no two nodes serve different ones.
 //   - A node packages a stream once, however many viewers it has, and only while it has any.
+//     It does so again for each other audio format that other nodes have listed in a pause.
 package llhls
 
 import (
@@ -67,12 +68,12 @@ type Service struct {
 	runners sync.WaitGroup
 
 	mutex   sync.Mutex
-	windows map[string]*window
+	windows map[windowKey]*window
 }
 
 // NewService returns a service that packages no stream yet. The caller must call Close.
 func NewService(config Config) *Service {
-	s := &Service{Config: config, windows: map[string]*window{}}
+	s := &Service{Config: config, windows: map[windowKey]*window{}}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	return s
 }
@@ -90,7 +91,7 @@ func (s *Service) Close() {
 // If the stream pauses, it returns a playlist without position after 0.6 target durations, where the
 // specification has an error after 3. hls.js cancels the request after 0.8, and stops after three failures.
 func (s *Service) GetPlaylist(ctx context.Context, stream string, position *Position) (*Playlist, error) {
-	w, playlist, err := s.openWindow(ctx, stream)
+	w, playlist, err := s.openWindow(ctx, windowKey{stream: stream})
 	if err != nil {
 		return playlist, err
 	}
@@ -105,28 +106,39 @@ func (s *Service) GetPlaylist(ctx context.Context, stream string, position *Posi
 
 // GetFile returns the pieces of file, which the caller must not modify. It waits for a part that a preload hint names.
 func (s *Service) GetFile(ctx context.Context, stream string, file File) (pieces [][]byte, err error) {
-	w, playlist, err := s.openWindow(ctx, stream)
-	if err != nil {
-		return nil, err
+	pieces, result, err := s.waitForFile(ctx, windowKey{stream: stream}, file)
+	if result == fileHasOtherAudio {
+		pieces, result, err = s.waitForFile(ctx, windowKey{stream, file.Audio}, file)
 	}
-	var isPending bool
-	_, err = w.waitForPlaylist(ctx, min(3*computeTargetDuration(playlist.segments), startTimeout), func(playlist *Playlist) bool {
-		pieces, isPending = playlist.findFile(file)
-		return !isPending
-	})
 	switch {
-	case err != nil:
-		return nil, err
-	case isPending:
+	case err != nil || result == fileFound:
+		return pieces, err
+	case result == filePending:
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "stream %q has not reached %s", stream, file)
-	case pieces == nil:
+	case result == fileAbsent:
 		return nil, protocol.Errorf(protocol.CodeNotFound, "%s is not in the live window of stream %q: load the playlist again", file, stream)
+	default:
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "%s of stream %q depends on frames before the window of this node: ask the node that listed it", file, stream)
 	}
-	return pieces, nil
 }
 
-func (s *Service) openWindow(ctx context.Context, stream string) (*window, *Playlist, error) {
-	w, err := s.findWindow(stream)
+func (s *Service) waitForFile(ctx context.Context, key windowKey, file File) (pieces [][]byte, result availability, err error) {
+	w, playlist, err := s.openWindow(ctx, key)
+	if err != nil {
+		return nil, fileAbsent, err
+	}
+	if file.Kind == InitFile && key.audio == "" && !playlist.hasAudio(file.Audio) {
+		return nil, fileHasOtherAudio, nil
+	}
+	_, err = w.waitForPlaylist(ctx, min(3*computeTargetDuration(playlist.segments), startTimeout), func(playlist *Playlist) bool {
+		pieces, result = playlist.findFile(file)
+		return result != filePending
+	})
+	return pieces, result, err
+}
+
+func (s *Service) openWindow(ctx context.Context, key windowKey) (*window, *Playlist, error) {
+	w, err := s.findWindow(key)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -136,15 +148,15 @@ func (s *Service) openWindow(ctx context.Context, stream string) (*window, *Play
 		if playlist.isEnded {
 			code = protocol.CodeBadRequest
 		}
-		err = protocol.Errorf(code, "the latest broadcast of stream %q has no complete HLS segment: one needs MPEG-TS with keyframe flags, and ends at the next keyframe", stream)
+		err = protocol.Errorf(code, "the latest broadcast of stream %q has no complete HLS segment: one needs MPEG-TS with keyframe flags, and ends at the next keyframe", key.stream)
 	}
 	return w, playlist, err
 }
 
-func (s *Service) findWindow(stream string) (*window, error) {
+func (s *Service) findWindow(key windowKey) (*window, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	w, found := s.windows[stream]
+	w, found := s.windows[key]
 	if !found {
 		if s.ctx.Err() != nil {
 			return nil, context.Cause(s.ctx)
@@ -153,8 +165,8 @@ func (s *Service) findWindow(stream string) (*window, error) {
 		if err != nil {
 			return nil, err
 		}
-		w = newWindow(s, stream)
-		s.windows[stream] = w
+		w = newWindow(s, key)
+		s.windows[key] = w
 		s.runners.Go(func() {
 			w.run(s.ctx)
 			s.mutex.Lock()
@@ -179,7 +191,7 @@ func (s *Service) removeIfIdle(w *window) (isRemoved bool) {
 
 // removeWindow keeps a newer window of the stream. It requires the mutex.
 func (s *Service) removeWindow(w *window) {
-	if s.windows[w.stream] == w {
-		delete(s.windows, w.stream)
+	if s.windows[w.windowKey] == w {
+		delete(s.windows, w.windowKey)
 	}
 }

@@ -14,7 +14,7 @@ func TestLastPartIsListedBeforeTheEnd(t *testing.T) {
 	for name, hasPlayers := range map[string]bool{"live": true, "already ended": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				w := newWindow(&Service{Config: Config{Budget: new(feed.Budget)}}, "news")
+				w := newWindow(&Service{Config: Config{Budget: new(feed.Budget)}}, windowKey{stream: "news"})
 				first := segment{parts: make([]part, 5), isComplete: true}
 				last := first
 				last.Media++
@@ -38,8 +38,8 @@ func TestFirstPlaylistWaitsUntilAPlayerStartsAfterTheFirstSegment(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		service := NewService(Config{Budget: new(feed.Budget)})
 		defer service.Close()
-		w := newWindow(service, "news")
-		service.windows["news"] = w
+		w := newWindow(service, windowKey{stream: "news"})
+		service.windows[w.windowKey] = w
 		setPartCount := func(partCount int) {
 			w.setState(&Playlist{segments: []segment{{parts: make([]part, 10), isComplete: true}, {parts: make([]part, partCount)}}}, nil)
 		}

@@ -18,11 +18,17 @@ const checkInterval = 500 * time.Millisecond
 
 var errIdle = protocol.Errorf(protocol.CodeUnavailable, "the stream had no viewer for %v", idleTimeout)
 
+type windowKey struct {
+	stream string
+	// audio, if not empty, is the format that another node has taken from frames before the window.
+	audio AudioName
+}
+
 // window packages one stream. One goroutine runs it.
 type window struct {
 	service *Service
-	stream  string
-	state   atomic.Pointer[windowState]
+	windowKey
+	state atomic.Pointer[windowState]
 	// requestTime requires the mutex of service.
 	requestTime time.Time
 
@@ -30,7 +36,7 @@ type window struct {
 	packager *packager
 	// hasLiveFrame is set once packager has a frame of the feed.
 	hasLiveFrame bool
-	// listedOffset excludes a first segment that only supplies the formats for the next one.
+	// listedOffset excludes a first segment that only supplies the state for the next one.
 	listedOffset protocol.Offset
 	// liveOffset was committed at the start. A playlist that ends before it would put its viewers behind.
 	liveOffset protocol.Offset
@@ -43,8 +49,8 @@ type windowState struct {
 	replaced chan struct{}
 }
 
-func newWindow(service *Service, stream string) *window {
-	w := &window{service: service, stream: stream, account: service.Budget.OpenAccount()}
+func newWindow(service *Service, key windowKey) *window {
+	w := &window{service: service, windowKey: key, account: service.Budget.OpenAccount()}
 	w.state.Store(&windowState{playlist: new(Playlist), replaced: make(chan struct{})})
 	return w
 }
@@ -203,6 +209,10 @@ func (w *window) loadHistory(ctx context.Context, feedOffset protocol.Offset) er
 
 // loadAudioFormat gives a packager that starts in a pause of the audio the format that one with an earlier start has kept.
 func (w *window) loadAudioFormat(ctx context.Context) error {
+	if w.audio != "" {
+		w.packager.latestFormats[demux.FirstAudioTrack] = w.audio.getFormat()
+		return nil
+	}
 	start, end, err := w.service.Index.FindEarlierAudio(ctx, w.stream, w.packager.first.Start)
 	if err != nil || start == end {
 		return err

@@ -97,7 +97,7 @@ func (f AudioFormat) encodeSilentFrame() (frame []byte, sampleRate int64) {
 	if err != nil || frames[0].ChannelConfig == 0 {
 		return nil, 0
 	}
-	frames[0].AU = encodeSilentBlock(elementsByChannelConfiguration[frames[0].ChannelConfig])
+	frames[0].AU = EncodeSilentAAC(frames[0].ChannelConfig)
 	frame, err = frames.Marshal()
 	if err != nil {
 		return nil, 0
@@ -105,11 +105,11 @@ func (f AudioFormat) encodeSilentFrame() (frame []byte, sampleRate int64) {
 	return frame, int64(frames[0].SampleRate)
 }
 
-// encodeSilentBlock gives each channel no scale factor band. All its fields are then zero.
-func encodeSilentBlock(elements []uint64) []byte {
+// EncodeSilentAAC returns a raw_data_block that gives each channel no scale factor band. All its fields are then zero.
+func EncodeSilentAAC(channelConfiguration uint8) []byte {
 	const elementBits, tagBits, channelBits, maxBlockBytes = 3, 4, 22, 32
 	block, position, tags := make([]byte, maxBlockBytes), 0, map[uint64]uint64{}
-	for _, element := range elements {
+	for _, element := range elementsByChannelConfiguration[channelConfiguration] {
 		bits.WriteBitsUnsafe(block, &position, element<<tagBits|tags[element], elementBits+tagBits)
 		tags[element]++
 		position += channelBits
