@@ -219,7 +219,12 @@ func TestLiveLogOfAPublisherThatNeverReturnsStaysReadable(t *testing.T) {
 	epoch := fmt.Sprint(status.LiveLogs[0].Epoch)
 	require.Contains(t, string(r.startClient(r.Nodes, "status", "news").requireSuccess()), "--live-log "+epoch)
 	remainder := r.startClient(r.Nodes, "read", "news", "--live-log", epoch).requireSuccess()
-	require.True(t, bytes.HasSuffix(remainder, input[len(input)-liveFramesPerKeyframe*liveFrameBytes:]))
+	// A live log that falls behind skips to the latest keyframe.
+	const groupBytes = liveFramesPerKeyframe * liveFrameBytes
+	require.True(t, bytes.HasSuffix(remainder, input[(len(input)-1)/groupBytes*groupBytes:]))
+	for frame := range slices.Chunk(remainder, liveFrameBytes) {
+		require.True(t, bytes.Contains(input, frame), "the remainder has a frame that the input lacks: %.10s", frame)
+	}
 	require.Less(t, len(recording)+len(remainder), len(input))
 	_, body := r.sendRequest(r.Nodes[1], http.MethodGet, "/v1/streams/news/data?live_log="+epoch)
 	requireEqualBytes(t, remainder, body)
