@@ -2,6 +2,10 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,10 +21,25 @@ func encodeFrames(t *testing.T, publisher *Publisher, duration time.Duration, ge
 	}
 }
 
+// getSingleConnectionConfig refuses every dial but the first. The fake uplink serves connections in turn, so several
+// would reorder the chunks. Acks would then come in batches, whose sizes depend on the order of goroutines.
+func getSingleConnectionConfig(cluster *fakeCluster) Config {
+	var dialCount atomic.Int32
+	config := cluster.getConfig()
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		isFirst := dialCount.Add(1) == 1
+		if !isFirst {
+			return nil, syscall.ECONNREFUSED
+		}
+		return cluster.dialNode(ctx, network, address)
+	}
+	return config
+}
+
 func TestEncoderThatFollowsTheRecommendationStaysLive(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		cluster.uplinkBytesPerSecond = 400_000 / 8
-		publisher := cluster.startPublisher(PublisherOptions{})
+		publisher := startPublisher(t, getSingleConnectionConfig(cluster), PublisherOptions{})
 		getBitrate := func() int64 { return min(cmp.Or(publisher.GetStatus().RecommendedBitsPerSecond, 600_000), 600_000) }
 		encodeFrames(t, publisher, time.Minute, getBitrate, func(elapsed time.Duration) {
 			if elapsed > 20*time.Second {
@@ -31,22 +50,34 @@ func TestEncoderThatFollowsTheRecommendationStaysLive(t *testing.T) {
 	})
 }
 
+// checkMaxBacklog writes 1.5 times what the uplink carries, and returns the longest time between two writes.
+func checkMaxBacklog(t *testing.T, cluster *fakeCluster, config Config) (maxWriteInterval time.Duration) {
+	cluster.uplinkBytesPerSecond = 400_000 / 8
+	publisher := startPublisher(t, config, PublisherOptions{MaxBacklog: 2 * time.Second})
+	var writtenBytes int
+	var writtenAt time.Duration
+	encodeFrames(t, publisher, time.Minute, func() int64 { return 600_000 }, func(elapsed time.Duration) {
+		require.Less(t, publisher.GetStatus().UnackedDuration, 2500*time.Millisecond)
+		maxWriteInterval = max(maxWriteInterval, elapsed-writtenAt)
+		writtenBytes, writtenAt = writtenBytes+600_000/8/25, elapsed
+	})
+	require.NoError(t, publisher.End(t.Context()))
+	require.Len(t, cluster.readLog(), writtenBytes)
+	require.Greater(t, writtenBytes, int(0.9*400_000/8*60))
+	return maxWriteInterval
+}
+
 func TestMaxBacklogPacesWritesAndDiscardsNothing(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		cluster.uplinkBytesPerSecond = 400_000 / 8
-		publisher := cluster.startPublisher(PublisherOptions{MaxBacklog: 2 * time.Second})
-		var writtenBytes int
-		var writtenAt time.Duration
-		encodeFrames(t, publisher, time.Minute, func() int64 { return 600_000 }, func(elapsed time.Duration) {
-			require.Less(t, publisher.GetStatus().UnackedDuration, 2500*time.Millisecond)
-			require.Less(t, elapsed-writtenAt, 1500*time.Millisecond)
-			writtenBytes, writtenAt = writtenBytes+600_000/8/25, elapsed
-		})
-		require.NoError(t, publisher.End(t.Context()))
-		require.Len(t, cluster.readLog(), writtenBytes)
-		require.Greater(t, writtenBytes, int(0.9*400_000/8*60))
+		require.Less(t, checkMaxBacklog(t, cluster, cluster.getConfig()), 5*time.Second) // A limit on the age alone gives 28 s.
 
 		_, err := NewPublisher(cluster.getConfig(), "news", PublisherOptions{MaxBacklog: time.Millisecond})
 		require.ErrorContains(t, err, "expected at least 1s")
+	})
+}
+
+func TestMaxBacklogPacesWritesOnOneConnection(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		require.Less(t, checkMaxBacklog(t, cluster, getSingleConnectionConfig(cluster)), 500*time.Millisecond)
 	})
 }
