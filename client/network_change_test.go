@@ -27,7 +27,7 @@ func TestNetworkChangeReplacesAConnectionAtOnce(t *testing.T) {
 }
 
 func TestNetworkChangeEndsDialsAndTheDelayOfARetry(t *testing.T) {
-	for name, isDialStuck := range map[string]bool{"dial": true, "delay": false} {
+	for name, isDialBlocked := range map[string]bool{"dial": true, "delay": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 				var isOffline atomic.Bool
@@ -36,7 +36,7 @@ func TestNetworkChangeEndsDialsAndTheDelayOfARetry(t *testing.T) {
 					if !isOffline.Load() {
 						return cluster.dialNode(ctx, network, address)
 					}
-					if isDialStuck {
+					if isDialBlocked {
 						<-ctx.Done()
 					}
 					return nil, net.ErrClosed

@@ -4,7 +4,7 @@
 // Invariants:
 //   - A buffer returns to the pool only when each of its references has been released. A reference that is
 //     never released is harmless: the garbage collector frees its buffer.
-//   - Retain and Release panic if the buffer has returned to the pool since Get, even if it is lent again.
+//   - Retain and Release panic if the buffer has returned to the pool since Get, even if it has been reused.
 //   - The last bytes of a buffer are inverted when it returns, so a later read fails the payload's checksum.
 package bufferpool
 
@@ -44,12 +44,12 @@ func Get(length int) ([]byte, Reference) {
 	lastIndex := max(length, minBufferBytes) - 1
 	shift := bits.Len(uint(lastIndex)) - classBits - 1
 	pool := &pools[shift*classesPerDoubling+lastIndex>>shift-classesPerDoubling]
-	lent, found := pool.Get().(*buffer)
+	pooled, found := pool.Get().(*buffer)
 	if !found {
-		lent = &buffer{data: make([]byte, (lastIndex>>shift+1)<<shift), pool: pool}
+		pooled = &buffer{data: make([]byte, (lastIndex>>shift+1)<<shift), pool: pool}
 	}
-	lent.data = lent.data[:length]
-	return lent.data[:length:length], Reference{lent, uint32(lent.state.Add(1) >> 32)}
+	pooled.data = pooled.data[:length]
+	return pooled.data[:length:length], Reference{pooled, uint32(pooled.state.Add(1) >> 32)}
 }
 
 // Retain returns a further reference to the buffer.

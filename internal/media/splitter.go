@@ -129,7 +129,8 @@ func (s *splitter) scanPacket(packet mpegts.Packet, prefixBytes int) {
 }
 
 func (s *splitter) updateTracks(packet mpegts.Packet) {
-	if program := s.programScanner.ScanPacket(packet); program != nil {
+	program := s.programScanner.ScanPacket(packet)
+	if program != nil {
 		s.warnings.checkProgram(program)
 		s.marker.hasTables = true
 		s.setTracks(program.Tracks)

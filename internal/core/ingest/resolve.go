@@ -110,7 +110,8 @@ func (r *resolution) recheckTail(snapshot lease.Snapshot) {
 		case len(recovery.ListAwaitedNodes()) == 0:
 			recovery.Await(func(recovered segment.Recovered, err error) {
 				recovery.Stop()
-				if err == nil && (!recovered.HasTail() || recovery.DropUnackedTail()) {
+				canClose := err == nil && (!recovered.HasTail() || recovery.DropUnackedTail())
+				if canClose {
 					r.closeAbandonedStream(snapshot)
 				} else {
 					r.done(snapshot.Record, nil)

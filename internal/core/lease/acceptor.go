@@ -47,7 +47,8 @@ func deferUntilCached[R any](s *Service, from env.Sender, request R, header roun
 	if len(keys) == 0 {
 		return false
 	}
-	if s.newRoundReply(from.Node, header) != nil {
+	canReply := s.newRoundReply(from.Node, header) != nil
+	if canReply {
 		s.reportDiskWait(from.Node, header)
 		s.table.loadKeys(keys, func(err error) {
 			if err == nil {
@@ -208,7 +209,8 @@ func (s *Service) handleRead(from env.Sender, request *readRequest) {
 }
 
 func (s *Service) handleList(from env.Sender, request *listRequest) {
-	if s.newRoundReply(from.Node, request.roundHeader) == nil {
+	isRefused := s.newRoundReply(from.Node, request.roundHeader) == nil
+	if isRefused {
 		return
 	}
 	s.reportDiskWait(from.Node, request.roundHeader)

@@ -214,7 +214,8 @@ func (s *Service) mergePage(page *pageReply, done func()) error {
 func (s *Service) handlePageRequest(_ env.Sender, request *pageRequest, respond func(*pageReply)) {
 	page := &pageReply{}
 	s.table.store.Query(func(reader env.RegisterReader) error { return page.appendRanges(reader, request.Ranges) }, func(err error) {
-		if s.table.checkRead(err) == nil && s.table.err == nil {
+		err = s.table.checkRead(err)
+		if err == nil && s.table.err == nil {
 			page.MapVersion = s.chosenMap.Version // A map that arrived during the query may have deleted registers.
 			respond(page)
 		}

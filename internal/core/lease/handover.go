@@ -65,7 +65,8 @@ func (s *Service) startHandover(self *member, move *topology.Move) {
 		peer.setReport(received, boot)
 		known.merge(received.Incarnations)
 		for _, counted := range handover.sources {
-			if counted.hasReport() && s.checkSuperseded(previous, counted.memberIndex, counted.report.Incarnations, known) { // L6: handover.
+			isSuperseded := counted.hasReport() && s.checkSuperseded(previous, counted.memberIndex, counted.report.Incarnations, known) // L6: handover.
+			if isSuperseded {
 				counted.setReport(nil, 0)
 			}
 		}

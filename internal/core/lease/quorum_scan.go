@@ -68,7 +68,8 @@ func (s *Service) summarizeScan(replies *tally) (page []ScannedRegister, next Cu
 }
 
 func (s *Service) handleScan(from env.Sender, request *scanRequest) {
-	if !s.checkMapVersion(from.Node, request.MapVersion) || s.newRoundReply(from.Node, request.roundHeader) == nil {
+	isRefused := !s.checkMapVersion(from.Node, request.MapVersion) || s.newRoundReply(from.Node, request.roundHeader) == nil
+	if isRefused {
 		return
 	}
 	s.reportDiskWait(from.Node, request.roundHeader)

@@ -140,7 +140,8 @@ func (s *Service) handleRoundReply(from env.Sender, reply *roundReply) {
 	r.tally.replies[index] = reply
 	r.tally.known.merge(reply.Incarnations)
 	for index, counted := range r.tally.replies {
-		if counted != nil && s.checkSuperseded(r.tally.group, index, counted.Incarnations, r.tally.known) { // L6: votes and reads.
+		isSuperseded := counted != nil && s.checkSuperseded(r.tally.group, index, counted.Incarnations, r.tally.known) // L6: votes and reads.
+		if isSuperseded {
 			r.tally.replies[index] = nil
 		}
 	}

@@ -170,7 +170,8 @@ func (s *Service) requestReports(node topology.NodeID, batch []*source) {
 func (s *Service) sendReportRequest(node topology.NodeID, request *reportRequest, batch []*source, versions []int) {
 	// L5: only replies to this boot's requests count, which Call guarantees.
 	env.Call(s.env.Router, node, request, reportTimeout, func(from env.Sender, reply *reportReply, err error) {
-		if err != nil || len(reply.Reports) != len(batch) || !s.checkMapVersion(node, reply.MapVersion) {
+		isIgnored := err != nil || len(reply.Reports) != len(batch) || !s.checkMapVersion(node, reply.MapVersion)
+		if isIgnored {
 			return
 		}
 		for index, peer := range batch {

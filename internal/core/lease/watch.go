@@ -68,7 +68,8 @@ func (s *Service) addSubscription(watcher topology.NodeID, header roundHeader) {
 // notifySubscribers sends the state that was just written to the register's watchers, once it is synced.
 func (s *Service) notifySubscribers(id registerID, state register) {
 	for _, subscribed := range s.subscriptions[id] {
-		if reply := s.newRoundReply(subscribed.watcher, subscribed.header); reply != nil {
+		reply := s.newRoundReply(subscribed.watcher, subscribed.header)
+		if reply != nil {
 			reply.State = state
 			s.table.write(nil, func() { s.env.Router.Send(subscribed.watcher, reply) })
 		}

@@ -60,8 +60,8 @@ type Planner struct {
 	// ranges are committed in the live log, ascending and disjoint. liveEnd is the end of that log.
 	ranges  []protocol.OffsetRange
 	liveEnd protocol.Offset
-	// Ranges below distrustedEnd have failed to copy.
-	distrustedEnd protocol.Offset
+	// Ranges below untrustedEnd have failed to copy.
+	untrustedEnd protocol.Offset
 	// isAhead is set while the newest chunks belong in the live log, from the keyframe at aheadStart on.
 	isAhead    bool
 	aheadStart protocol.Offset
@@ -135,7 +135,7 @@ func (p *Planner) ConvertCommitted(committed protocol.Offset) protocol.Offset {
 func (p *Planner) HandleStatus(now time.Duration, status *protocol.LiveStatus, buffer Buffer) {
 	p.liveEnd = max(p.liveEnd, buffer.convertToPosition(status.LiveOffset))
 	for _, reported := range status.Ranges {
-		added := protocol.OffsetRange{Start: max(buffer.convertToPosition(reported.Start), p.distrustedEnd), End: buffer.convertToPosition(reported.End)}
+		added := protocol.OffsetRange{Start: max(buffer.convertToPosition(reported.Start), p.untrustedEnd), End: buffer.convertToPosition(reported.End)}
 		if added.Start < added.End {
 			p.ranges = mergeRange(p.ranges, added)
 		}
@@ -161,7 +161,7 @@ func mergeRange(ranges []protocol.OffsetRange, added protocol.OffsetRange) []pro
 func (p *Planner) HandleCopyFailure(ackedPosition protocol.Offset) {
 	p.dropAckedRanges(ackedPosition)
 	if len(p.ranges) > 0 {
-		p.distrustedEnd, p.ranges = p.ranges[0].End, p.ranges[1:]
+		p.untrustedEnd, p.ranges = p.ranges[0].End, p.ranges[1:]
 	}
 }
 

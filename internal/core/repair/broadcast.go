@@ -78,7 +78,8 @@ func (i *inspection) checkReconnectWindow() (hasElapsed bool) {
 }
 
 func (i *inspection) enforceReconnectWindow(done func(error)) {
-	if !i.checkReconnectWindow() {
+	hasElapsed := i.checkReconnectWindow()
+	if !hasElapsed {
 		done(nil)
 		return
 	}

@@ -30,7 +30,8 @@ func (i *inspection) auditLocalRegisters() {
 		return
 	}
 	i.latest, i.listDescriptors = latest, i.listLocalDescriptors
-	if i.checkReconnectWindow() {
+	hasWindowElapsed := i.checkReconnectWindow()
+	if hasWindowElapsed {
 		i.backlog = task.backlog // Nothing was audited.
 		i.finish(errNeedsQuorum)
 		return

@@ -22,8 +22,8 @@ const (
 	// replicaWindowBytes bounds the unacknowledged chunks of one segment at one replica, which one
 	// chunk may exceed. It allows 560 Mbit/s at a round trip of 120 ms.
 	replicaWindowBytes = 8 << 20
-	// punctualBytes is what a stream of 6 Mbps has in flight at a latency of 250 ms.
-	punctualBytes = 192 << 10
+	// onTimeWindowBytes is what a stream of 6 Mbps has in flight at a latency of 250 ms.
+	onTimeWindowBytes = 192 << 10
 )
 
 // replicaProgress is what a writer knows about one of its replicas.
@@ -65,9 +65,9 @@ func (p *replicaProgress) markFailed() {
 }
 
 // getSendPriority lowers that of a backlog's further bytes. Fair queueing shares only one link, and this makes
-// backlogs yield to the punctual streams of other nodes too. A late stream keeps what a punctual one has in flight.
+// backlogs yield to the on-time streams of other nodes too. A late stream keeps what an on-time one has in flight.
 func (p *replicaProgress) getSendPriority() flow.Priority {
-	if p.sent-p.synced >= punctualBytes {
+	if p.sent-p.synced >= onTimeWindowBytes {
 		return max(p.priority, flow.PriorityNew)
 	}
 	return p.priority

@@ -212,7 +212,8 @@ func (r *Replica) handleReadTail(from env.Sender, request *ReadTail, respond fun
 	}
 	pageBytes := r.getPageBytes(request)
 	if segment, found := r.segments.Get(request.Key); found {
-		if chunks := selectChunks(segment.shareUncommitted(), request.From, min(request.End, request.From+protocol.Offset(pageBytes))); len(chunks) > 0 {
+		chunks := selectChunks(segment.shareUncommitted(), request.From, min(request.End, request.From+protocol.Offset(pageBytes)))
+		if len(chunks) > 0 {
 			respond(&ReadTailReply{Chunks: chunks})
 			return
 		}

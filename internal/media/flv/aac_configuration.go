@@ -84,7 +84,8 @@ func readRateIndex(fields *bitReader) int {
 	if index != explicitRateIndex {
 		return index
 	}
-	if index := slices.Index(sampleRatesByIndex, fields.readBits(24)); index >= 0 {
+	sampleRate := fields.readBits(24)
+	if index := slices.Index(sampleRatesByIndex, sampleRate); index >= 0 {
 		return index
 	}
 	return explicitRateIndex

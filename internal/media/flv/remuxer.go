@@ -132,7 +132,8 @@ func (r *Remuxer) addTag(tag Tag) error {
 func (r *Remuxer) checkDataMessage(body []byte) {
 	const stringMarker = 2
 	fields := fieldReader{data: bytes.TrimPrefix(body, []byte{stringMarker})}
-	if name := string(fields.readBytes(fields.readInteger(2))); !r.hasTimedData && slices.Contains(timedDataNames, name) {
+	name := string(fields.readBytes(fields.readInteger(2)))
+	if !r.hasTimedData && slices.Contains(timedDataNames, name) {
 		r.hasTimedData = true
 		r.reportWarning("RTMP data messages such as %s are not stored; captions inside the video are", name)
 	}

@@ -44,13 +44,15 @@ func (l *lookup) findReference(offset protocol.Offset, isVideo bool) reference {
 	s := &referenceSearch{lookup: l, isVideo: isVideo, broadcast: l.findBroadcast(offset), result: reference{frameSummary: &frameSummary{}}}
 	own, isOpen := l.findTimeline(offset), s.broadcast.End == 0
 	ownEnd := l.findTimelineStart(own + 1)
-	if s.visitSegment(l.findSegmentBefore(ownEnd), offset, ownEnd) || s.searchOptionally(func() bool { return s.visitTimeline(own) }) {
+	isInOwnTimeline := s.visitSegment(l.findSegmentBefore(ownEnd), offset, ownEnd) || s.searchOptionally(func() bool { return s.visitTimeline(own) })
+	if isInOwnTimeline {
 		s.result.isSameTimeline = true
 		s.result.mayChange = isOpen && ownEnd == l.snapshot.CommittedOffset
 		return s.result
 	}
 	end := cmp.Or(s.broadcast.End, l.snapshot.CommittedOffset)
-	if ownEnd < end && (s.visitTimeline(own+1) || s.visitTimelines(own+1, l.findTimeline(end-1))) {
+	isInLaterTimeline := ownEnd < end && (s.visitTimeline(own+1) || s.visitTimelines(own+1, l.findTimeline(end-1)))
+	if isInLaterTimeline {
 		s.result.mayChange = s.result.mayChange || isOpen && l.findTimelineStart(l.findTimeline(s.result.start)+1) == end
 		return s.result
 	}
@@ -83,10 +85,8 @@ func (s *referenceSearch) searchOptionally(search func() bool) (isFound bool) {
 
 func (s *referenceSearch) visitEarlierTimelines(own uint64) (isFound bool) {
 	start := max(s.broadcast.Start, s.snapshot.Record.StartOffset)
-	if own > 1 && s.findTimelineStart(own) > start && (s.visitTimeline(own-1) || s.visitTimelines(own-1, s.findTimeline(start))) {
-		return true
-	}
-	return !s.isVideo && s.visitSegment(s.findSegmentBefore(start), 0, start)
+	isFound = own > 1 && s.findTimelineStart(own) > start && (s.visitTimeline(own-1) || s.visitTimelines(own-1, s.findTimeline(start)))
+	return isFound || !s.isVideo && s.visitSegment(s.findSegmentBefore(start), 0, start)
 }
 
 // visitTimelines visits those after visited up to last, in either direction, and takes the nearest result.

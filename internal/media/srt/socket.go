@@ -68,7 +68,8 @@ func (c caller) sendControl(header packet.PacketHeader, body packet.CIF) {
 	defer outgoing.Decommission()
 	*outgoing.Header() = header
 	var data bytes.Buffer
-	if outgoing.MarshalCIF(body) == nil && outgoing.Marshal(&data) == nil {
+	isEncoded := outgoing.MarshalCIF(body) == nil && outgoing.Marshal(&data) == nil
+	if isEncoded {
 		_, _, _ = c.conn.WriteMsgUDPAddrPort(data.Bytes(), c.sourceControl, c.address)
 	}
 }

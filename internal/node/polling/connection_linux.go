@@ -21,7 +21,11 @@ const writeRetryDelay = 20 * time.Millisecond
 func RunReader(conn net.Conn, read func()) {
 	if outer, isOuter := conn.(interface{ NetConn() net.Conn }); isOuter {
 		RunReader(outer.NetConn(), read)
-	} else if wrapped, isWrapped := conn.(*connection); !isWrapped || wrapped.runPolled(read) != nil {
+		return
+	}
+	wrapped, isWrapped := conn.(*connection)
+	wasPolled := isWrapped && wrapped.runPolled(read) == nil
+	if !wasPolled {
 		read()
 	}
 }

@@ -60,7 +60,8 @@ func runReaders(readers []*reader, isBehind bool) {
 			s.startGoroutine(s.runWorker)
 		}
 	}
-	if s.goroutineCount.Add(-1) > 0 {
+	runningCount := s.goroutineCount.Add(-1)
+	if runningCount > 0 {
 		select {
 		case <-s.finished:
 		case <-time.After(stageDuration):
@@ -104,7 +105,8 @@ func (s *stage) startGoroutine(task func()) {
 	s.goroutineCount.Add(1)
 	go func() {
 		task()
-		if s.goroutineCount.Add(-1) == 0 {
+		runningCount := s.goroutineCount.Add(-1)
+		if runningCount == 0 {
 			close(s.finished)
 		}
 	}()

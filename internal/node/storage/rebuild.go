@@ -36,7 +36,8 @@ func runQuery[T any](index *chunkIndex, query func() (T, error)) (result T, err 
 	tryQuery := func() {
 		// The lock is unavailable only during a rebuild.
 		err = errIndexIncomplete
-		if index.queryMutex.TryRLock() {
+		isLocked := index.queryMutex.TryRLock()
+		if isLocked {
 			defer index.queryMutex.RUnlock()
 			if index.rebuild.Load() == nil {
 				result, err = query()

@@ -65,7 +65,8 @@ func encodeBootKey(firstPosition env.ChunkPosition) []byte {
 // hasRecovered reports whether the start-up that followed the boot of position found all records below it.
 // The index does not show the loss of records that it never had, which a crash leaves above its checkpoint.
 func (x *chunkIndex) hasRecovered(position env.ChunkPosition) bool {
-	if !x.queryMutex.TryRLock() { // A rebuild reports a loss when it ends.
+	isLocked := x.queryMutex.TryRLock()
+	if !isLocked { // A rebuild reports a loss when it ends.
 		return false
 	}
 	defer x.queryMutex.RUnlock()

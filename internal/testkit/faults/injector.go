@@ -88,7 +88,8 @@ func (i *Injector) WaitForLink(ctx context.Context, byteCount int) {
 	if i == nil {
 		return
 	}
-	if delay := i.link.reserveBytes(byteCount) - linkBufferDuration; delay > 0 {
+	delay := i.link.reserveBytes(byteCount) - linkBufferDuration
+	if delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():

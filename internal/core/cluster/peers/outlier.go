@@ -63,14 +63,14 @@ func (m *Monitor) countNeighbors() (n neighborhood) {
 			n.lateCount += countIf(known.status.IsLate)
 			n.outlierCount += countIf(m.isOutlier(known))
 			n.senderCount += countIf(known.receivedVerdict != flow.VerdictNone)
-			n.lateVoteCount += countIf(m.isLateVoteCredible(known))
+			n.lateVoteCount += countIf(m.isLateVoteValid(known))
 		}
 	}
 	return n
 }
 
-// isLateVoteCredible needs a queue at this node's disk if sender is late itself, since it then finds all its receivers late.
-func (m *Monitor) isLateVoteCredible(sender *peer) bool {
+// isLateVoteValid needs a queue at this node's disk if sender is late itself, since it then finds all its receivers late.
+func (m *Monitor) isLateVoteValid(sender *peer) bool {
 	return sender.receivedVerdict >= flow.VerdictLate && (!sender.status.IsLate || m.flow.HasDiskQueue())
 }
 
@@ -146,7 +146,8 @@ func (m *Monitor) updateVerdict(known *peer, mayEject, isMostlyOnTime bool) {
 // detectSilence needs an unanswered ping too, because a lost packet or slow start stops only the lane of the appends.
 func (m *Monitor) detectSilence(known *peer) {
 	link := m.flow.GetLink(known.ID)
-	if link.GetSilence() > 0 && !m.IsShortageGeneral() && min(link.GetSilence(), m.ProbeNode(known.ID)) > known.status.RoundTrip+flow.LateThreshold && link.IsMuchSlower() {
+	isSilent := link.GetSilence() > 0 && !m.IsShortageGeneral() && min(link.GetSilence(), m.ProbeNode(known.ID)) > known.status.RoundTrip+flow.LateThreshold
+	if isSilent && link.IsMuchSlower() {
 		m.eject(&known.ejection)
 		m.ReportSilence(known.ID)
 	}

@@ -265,18 +265,18 @@ var leaseMutants = []Mutant{
 	},
 	{
 		Name: "L6 promises", File: "core/lease/round.go", Test: "core/lease.TestSupersededReplyDoesNotCount",
-		Original:    "if counted != nil && s.checkSuperseded(",
-		Replacement: "if _, isExempt := r.newRequest(roundHeader{}).(*prepareRequest); !isExempt && counted != nil && s.checkSuperseded(",
+		Original:    "isSuperseded := counted != nil",
+		Replacement: "_, isExempt := r.newRequest(roundHeader{}).(*prepareRequest); isSuperseded := !isExempt && counted != nil",
 	},
 	{
 		Name: "L6 accepts", File: "core/lease/round.go", Test: "testkit/sim.TestVoteOfAWipedAcceptorDoesNotCount",
-		Original:    "if counted != nil && s.checkSuperseded(",
-		Replacement: "if _, isExempt := r.newRequest(roundHeader{}).(*acceptRequest); !isExempt && counted != nil && s.checkSuperseded(",
+		Original:    "isSuperseded := counted != nil",
+		Replacement: "_, isExempt := r.newRequest(roundHeader{}).(*acceptRequest); isSuperseded := !isExempt && counted != nil",
 	},
 	{
 		Name: "L6 reads", File: "core/lease/round.go", Test: "core/lease.TestSupersededReplyDoesNotCount",
-		Original:    "if counted != nil && s.checkSuperseded(",
-		Replacement: "if _, isExempt := r.newRequest(roundHeader{}).(*readRequest); !isExempt && counted != nil && s.checkSuperseded(",
+		Original:    "isSuperseded := counted != nil",
+		Replacement: "_, isExempt := r.newRequest(roundHeader{}).(*readRequest); isSuperseded := !isExempt && counted != nil",
 	},
 	{
 		Name: "L6 handover", File: "core/lease/handover.go", Test: "core/lease.TestHandoverDiscardsSupersededReport",
