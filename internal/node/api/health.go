@@ -43,7 +43,7 @@ func (s *Server) findReadinessError() error {
 	case status.LostShardCount > 0:
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s %s", self, lease.DescribeLostShards(status.LostShardCount))
 	case !status.IsCaughtUp:
-		return protocol.Errorf(protocol.CodeUnavailable, "node %s is catching up, and awaits %v", self, status.AwaitedNodes)
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s is catching up, and awaits %v: start those nodes, or run 'baton cluster declare-lost' for one that will never run", self, status.AwaitedNodes)
 	case !s.canReachQuorum():
 		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a quorum", self)
 	case !s.Engine.Peers.CanReachWriteQuorum():
