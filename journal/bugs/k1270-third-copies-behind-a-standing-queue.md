@@ -41,4 +41,7 @@ The highest lag of third copies in seconds, with 60 streams:
 The first peak is the ceiling's slow recovery. Above 5 s the node refuses new sessions until the copies have caught up. A queue that varies by over 100 ms still stops third copies,
 since it is near the target of the required ones. All figures are from the simulator, in which the other traffic takes no capacity.
 
+In the load model, on six new seeds, the median p99s of the reference storm are the same with and without trials: 993 ms for the moved streams, and 733 ms for the others.
+In the storm with slow nodes, which varies most with the seed, they **rise** from 1,032 to 1,188 ms and from 670 to 811 ms, while the limit that the test fits to those seeds falls from 3,060 to 1,796 ms.
+
 **Tests.** `TestThirdCopiesContinueBehindTheQueueOfOtherTraffic`, `TestThirdCopiesKeepYieldingOnAFullUplink`.
