@@ -7,7 +7,7 @@ and "Remove the early takeover". The padding went with it, since only an early `
 
 In the load model's reference storm the standby lost the owner about 220 ms after the outage, and the `Hello` arrived at 350. The `Prepare` and the
 fence ended at 470, and the record was chosen at 600. So the standby waited one round trip to the client, and then spent two of its own.
-Issue 34 proposed to remove the second by naming a successor segment in the record.
+The first proposal was to remove the second by naming a successor segment in the record.
 
 ## Options
 
