@@ -50,6 +50,8 @@ type Connection struct {
 	// sendableAt follows the handshake, and lossAt is the latest reduction of the window.
 	sendableAt, lossAt, usedAt time.Duration
 	isWaiting                  bool
+	// nextPacketAt ends the batch that shares one packet in a Tunnel.
+	nextPacketAt time.Duration
 
 	sendBatcher, receiveBatcher batcher
 	reader                      goroutine
@@ -223,7 +225,12 @@ func (c *Connection) transmitBurst(sent *burst) {
 		}
 		departure = max(departure, bandwidth.reserveBytes(w.now, sent.byteCount))
 	}
-	sent.arrivesAt = departure + c.latency
+	tunnelDelay, isAccepted := c.reserveTunnels(sent.byteCount)
+	if !isAccepted {
+		c.loseBurst(sent)
+		return
+	}
+	sent.arrivesAt = departure + tunnelDelay + c.latency
 	for ; c.deliveredCount < len(c.inFlight) && c.inFlight[c.deliveredCount].arrivesAt != 0; c.deliveredCount++ {
 		next := c.inFlight[c.deliveredCount]
 		c.deliveredAt = max(c.deliveredAt, next.arrivesAt)
