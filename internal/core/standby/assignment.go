@@ -6,13 +6,24 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/flow"
+)
+
+// The cost of a standby is its round trip plus these. See journal/standby-cost.md.
+const (
+	// loadPenalty applies for each session of mean load that it would already take from this node, and maxLoadPenalty
+	// for all of them. That trades a little latency for more nodes to share a storm.
+	loadPenalty, maxLoadPenalty = 4 * time.Millisecond, 270 * time.Millisecond
+	// pongDelayFactor is the number of round trips in a handoff that meet the delay of the standby's host.
+	pongDelayFactor = 5
+	// copyPenalty applies to a node that is no replica. It has no tail, and awaits the fences of two others.
+	copyPenalty = 100 * time.Millisecond
 )
 
 const (
-	// loadPenalty makes a standby count as farther for each stream of 6 Mbps that it would already take
-	// from this node. It trades a little latency for more nodes to share a storm.
-	loadPenalty = 4 * time.Millisecond
+	// A change of the standby costs the client its handshakes. Each reviewInterval, a session changes to one whose
+	// cost is lower by minCostGain, unless another session of the node has done so within replacementInterval.
+	reviewInterval, replacementInterval = 2 * time.Second, 200 * time.Millisecond
+	minCostGain                         = 50 * time.Millisecond
 	// lingerTicks keeps heartbeats going until the clients of a former standby have left it.
 	lingerTicks = 20
 )
@@ -26,27 +37,28 @@ type assignment struct {
 	sendCount uint64
 }
 
-// standbyRank says how well a node would serve a session; lower is better. A replica holds the tail of the open
-// segment, and its links are in use.
-type standbyRank struct{ isInRegion, isUnhealthy, lacksCopy bool }
-
-func (r standbyRank) getValue() (value int) {
-	for _, isWorse := range []bool{r.isInRegion, r.isUnhealthy, r.lacksCopy} {
-		value *= 2
-		if isWorse {
-			value++
-		}
+// rankStandby is lower for a node in another region, and then for a healthy one. The cost orders equal ranks.
+func (s *Service) rankStandby(node topology.NodeID) (rank int) {
+	if s.getNode(node).Region == s.getNode(s.env.Self).Region {
+		rank += 2
 	}
-	return value
+	if !s.Peers.IsHealthy(node) {
+		rank++
+	}
+	return rank
 }
 
-func (s *Session) rankStandby(node topology.NodeID, replicas []topology.NodeID) int {
-	service := s.service
-	return standbyRank{
-		isInRegion:  service.getNode(node).Region == service.getNode(service.env.Self).Region,
-		isUnhealthy: !service.Peers.IsHealthy(node),
-		lacksCopy:   len(replicas) > 0 && !slices.Contains(replicas, node),
-	}.getValue()
+// estimateCost returns a time that grows with that of a handoff to node, if this node failed with all its sessions.
+func (s *Service) estimateCost(node topology.NodeID, replicas []topology.NodeID) time.Duration {
+	cost := s.Peers.GetStatus(node).RoundTrip + pongDelayFactor*s.Peers.GetMeanPongDelay(node)
+	if len(replicas) > 0 && !slices.Contains(replicas, node) {
+		cost += copyPenalty
+	}
+	if assigned, found := s.assignments.Get(node); found && assigned.load > 0 {
+		totalPenalty := min(maxLoadPenalty, loadPenalty*time.Duration(s.assignedCount))
+		cost += time.Duration(float64(totalPenalty) * float64(assigned.load) / float64(s.assignedLoad))
+	}
+	return cost
 }
 
 // listCandidates returns the replicas and replica candidates in other sites that serve clients.
@@ -58,32 +70,36 @@ func (s *Session) listCandidates(replicas []topology.NodeID) []topology.NodeID {
 }
 
 func (s *Session) chooseBest(candidates, replicas []topology.NodeID) topology.NodeID {
-	getDistance := func(node topology.NodeID) time.Duration {
-		distance := s.service.Peers.GetStatus(node).RoundTrip
-		if assigned, found := s.service.assignments.Get(node); found {
-			distance += loadPenalty * time.Duration(assigned.load) / flow.AssumedBitrate
-		}
-		return distance
-	}
+	service := s.service
 	return slices.MinFunc(candidates, func(a, b topology.NodeID) int {
-		return cmp.Or(cmp.Compare(s.rankStandby(a, replicas), s.rankStandby(b, replicas)), cmp.Compare(getDistance(a), getDistance(b)))
+		return cmp.Or(cmp.Compare(service.rankStandby(a), service.rankStandby(b)), cmp.Compare(service.estimateCost(a, replicas), service.estimateCost(b, replicas)))
 	})
 }
 
-// updateStandby replaces a standby that has failed, or that another node outranks. Load never replaces one,
-// because each change costs the client a handshake. While commits are late, the client may be about to need it.
+// updateStandby at once replaces a standby that has failed, or that another node outranks, and a costly one at a
+// review. While commits are late, the client may be about to need it.
 func (s *Session) updateStandby(replicas []topology.NodeID) {
-	isUsable := s.service.canServeClients(s.advice.Standby)
-	if isUsable && (s.rankStandby(s.advice.Standby, replicas) == 0 || s.countStalledTicks() >= lateCommitTicks/2) {
+	service, current, now := s.service, s.advice.Standby, s.service.env.Now()
+	isUsable := service.canServeClients(current)
+	isReviewDue := now >= max(s.reviewAt, service.nextReplacementAt) && !service.Peers.IsShortageGeneral()
+	if isUsable && (service.rankStandby(current) == 0 && !isReviewDue || s.countStalledTicks() >= lateCommitTicks/2) {
 		return
 	}
 	candidates := s.listCandidates(replicas)
 	if len(candidates) == 0 { // An isolated owner finds no other node, and its standby is as good as ever.
 		return
 	}
-	if best := s.chooseBest(candidates, replicas); !isUsable || s.rankStandby(best, replicas) < s.rankStandby(s.advice.Standby, replicas) {
+	best := s.chooseBest(candidates, replicas)
+	switch rankGain := service.rankStandby(current) - service.rankStandby(best); {
+	case !isUsable || rankGain > 0:
 		s.assignStandby(best, s.load)
+	case !isReviewDue:
+		return
+	case rankGain == 0 && service.estimateCost(best, replicas)+minCostGain < service.estimateCost(current, replicas):
+		s.assignStandby(best, s.load)
+		service.nextReplacementAt = now + replacementInterval
 	}
+	s.reviewAt = now + reviewInterval
 }
 
 func (s *Session) assignStandby(node topology.NodeID, load int64) {
@@ -102,6 +118,7 @@ func (s *Service) addAssignment(node topology.NodeID, sessionCount int, load int
 		s.assignments.Set(node, assigned)
 	}
 	assigned.sessionCount, assigned.load, assigned.idleTicks = assigned.sessionCount+sessionCount, assigned.load+load, 0
+	s.assignedCount, s.assignedLoad = s.assignedCount+sessionCount, s.assignedLoad+load
 }
 
 // sendHeartbeats omits a standby that was sent any message since the last tick.

@@ -12,6 +12,9 @@ import (
 const (
 	// maxRollWait is the lateness by which a roll has replaced silent replicas. Otherwise this node's own link hides them.
 	maxRollWait = 1200 * time.Millisecond
+	// departureCostDuration is how long a session that has moved still adds to the lateness of this node, by its backlog,
+	// its seal and its takeover.
+	departureCostDuration = time.Second
 	// returnInterval paces the sessions that a node sends home.
 	returnInterval = 250 * time.Millisecond
 	// returnDelay is how long a session stays on a node before it returns, and how long its target must have been stable.
@@ -26,7 +29,8 @@ const (
 // the delay of a session, so none leaves a node that catches up quickly.
 func (s *Service) shedSessions() {
 	var late []*Session
-	excessCount := s.Peers.CountExcessSessions()
+	s.departureTimes = slices.DeleteFunc(s.departureTimes, func(at time.Duration) bool { return s.env.Now() >= at+departureCostDuration })
+	excessCount := s.Peers.CountExcessSessions() - len(s.departureTimes)
 	for session := range s.sessions.All() {
 		switch {
 		case session.publisher == nil:

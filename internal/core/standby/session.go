@@ -56,6 +56,8 @@ type Session struct {
 
 	advice, sentAdvice Advice
 	load               int64
+	// reviewAt is the earliest time at which the cost of the standby is next compared.
+	reviewAt time.Duration
 	// waitTicks counts the ticks for which the publisher has waited without progress.
 	waitTicks int
 	// skipTicks counts down to the next periodic update.
@@ -74,6 +76,9 @@ func (s *Service) OpenSession(publisher Publisher, onAdvice func(Advice)) *Sessi
 
 // Close releases the standby. It may be called more than once.
 func (s *Session) Close() {
+	if _, isOpen := s.service.sessions.Get(s); isOpen && s.publisher != nil && s.advice.MoveTo != "" && s.service.Peers.IsOutlier() {
+		s.service.departureTimes = append(s.service.departureTimes, s.service.env.Now())
+	}
 	s.assignStandby("", 0)
 	s.closeReader()
 	s.service.sessions.Delete(s)

@@ -6,8 +6,12 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
 
-// probeInterval spaces the pings of ProbeNode.
-const probeInterval = 90 * time.Millisecond
+const (
+	// probeInterval spaces the pings of ProbeNode.
+	probeInterval = 90 * time.Millisecond
+	// meanPongCount pongs of a replica candidate span 6 s. Each counts up to maxPongSample, so one pause changes the mean little.
+	meanPongCount, maxPongSample = 16, 150 * time.Millisecond
+)
 
 // GetNode returns the map's entry of node; the zero value if it is lost or not in the map.
 func (m *Monitor) GetNode(node topology.NodeID) topology.Node {
@@ -48,4 +52,19 @@ func (m *Monitor) GetPongDelay(node topology.NodeID) time.Duration {
 		return 0
 	}
 	return max(0, m.env.GetRunningTime()-known.awaitingSince-known.status.RoundTrip)
+}
+
+func (p *peer) recordPongDelay(delay time.Duration) {
+	p.pongDelay = delay
+	p.meanPongDelay += (min(delay, maxPongSample) - p.meanPongDelay) / meanPongCount
+}
+
+// GetMeanPongDelay returns by how much the recent pongs of node have exceeded its round trip. It shows a
+// host that lacks CPU time or has a queue, also while that host is not late.
+func (m *Monitor) GetMeanPongDelay(node topology.NodeID) time.Duration {
+	known, found := m.byID[node]
+	if !found {
+		return 0
+	}
+	return known.meanPongDelay
 }
