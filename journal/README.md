@@ -22,6 +22,7 @@ and [where a storm's time goes](storm-time.md).
 - [Restart witness](restart-witness.md)
 - [Answers that stay true](final-answers.md)
 - [A standby and two failure detectors](standby.md)
+- [Standbys chosen by delay and share](standby-cost.md)
 - [An early Hello instead of a successor segment](early-takeover.md)
 - [When a direct connection takes over](direct-takeover.md)
 - [Tails in a storm, without a change of rule S4](inline-tails.md)

@@ -64,3 +64,11 @@ with full disks everywhere, by 0.4%. Ignoring them only for ejections left 2 of 
 
 The protocol lets an encoder ignore advice. While a partner had room, a late node closed none of their sessions either. With a burst of 80 on an uplink for 60 streams, all stayed, and the backlog
 grew to 48 s in 80 s. A new session that does not fit is now closed once it is 2 s behind (`TestOverloadClosesNewSessionsThatDoNotMove`).
+
+## A second wave of moves
+
+A node with 80% of the CPU time that its 40 sessions need should shed about 20. It did so in only 3 of 16 seeds, and in 2 with [the new standbys](standby-cost.md). A first wave of 16 cost it their seals and takeovers, the
+others' lateness grew for another half second, and that counted as a new excess. Sessions that left within 1 s now count against the excess.
+
+With that, 6 of 16 seeds stay within 20, and the mean falls from 28.5 to 26.5. No delay changed in eight scenarios with slow hosts. **That is a small gain**: of five other seeds that were traced, three had a later wave, and in two the first estimate was
+too high. `TestSlightlyOverloadedNodeKeepsHalfOfItsSessions` thus holds for its seed, and not in general.

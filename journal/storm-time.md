@@ -113,7 +113,7 @@ Both runs were valid, without a violation, on other machines than the first. At 
 
 Every round trip took longer, the lease rounds too, and whole nodes were 2 to 6 s late from the fault on. The slowest 1% were on five machines. Four of those took over 210 to 360 streams each, against a mean of 134 in the
 two regions, and the fifth lost over half of its CPU time. A machine sends about 100,000 TCP segments per second, and its tunnel process then takes 0.8 to 0.9 cores at any bitrate. So the likely limit is
-packets, not bytes, but that is not shown. At 1.5 Mbps all streams finished, with a p99 of 12.8 s, and 7,170 connections were refused. The nodes were ready after 5 to 8 s instead of 25.
+that process. The segments are [mostly its own](standby-cost.md). At 1.5 Mbps all streams finished, with a p99 of 12.8 s, and 7,170 connections were refused. The nodes were ready after 5 to 8 s instead of 25.
 
 **Question for 300 nodes:** the second run at full size was worse than the first. Is that the code, or the sharper cut and other hosts? Only alternating runs on one large cluster can tell.
 
@@ -136,6 +136,6 @@ The real loss is 30 ms at p50 and 40 to 100 at p90 on healthy hosts, from [tails
 | Obstacle | Measurement | Not built |
 |---|---|---|
 | Cost per chunk, not per byte | 67 streams of 1 Mbps take 0.4 cores, and of 6 Mbps 0.7 | One append and one ack message per peer and tick |
-| A region's streams spread unevenly | 36 takeovers per node at the median, and 115 at most | Standbys chosen by the room of the whole region |
+| Standbys on slow hosts | 36 takeovers per node at the median, and 115 at most. [The standby's cost](standby-cost.md) gains a fifth of the p99 in the model. | Standbys beyond the owner's nine remote candidates |
 | A standby or replica on a starved host | The slowest machines' streams are 2 to 4 times as late as the median machine's | A second standby, or hedged appends |
 | Detection and five one-way trips | 320 ms and 200 ms of a typical 780 | Resending the chunks with the early `Hello` |

@@ -1,5 +1,9 @@
 # K1290: a storm of 600 nodes on crowded hosts
 
-**Open, without a test.** [storm-time.md](../storm-time.md) has the runs. The load model does not show it. With 300 nodes on quieter hosts it is much smaller, and 17ebdf7 did better there in one of two pairs.
+**Open.** [storm-time.md](../storm-time.md) has the runs, and [standby-cost.md](../standby-cost.md) the model and a partial fix.
 
-**Next:** run both commits in turn on one cluster of 600 nodes with the same cut. To get the effect at a smaller size, limit the CPU time of each machine, and not only of its nodes.
+**Test:** `TestKnownIssueStormOnCrowdedHostsTakesOverOneSecond`. Its p99 is about 1.5 s, so it shows the cause, but not the size that it had on 600 nodes.
+
+**What stands in the way:** a host's one queue for all packets is nearly full before the fault, and a handoff crosses it about ten times. In the model the median stream alone takes 980 ms, against 680 on quiet hosts.
+
+**Next:** repeat the run on 600 nodes with the new standbys.
