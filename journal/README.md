@@ -100,6 +100,7 @@ and [where a storm's time goes](storm-time.md).
 ## Membership, repair and retention
 
 - [Membership changes](membership.md)
+- [A new cluster with absent nodes](absent-initial-nodes.md)
 - [Acceptor catch-up](catch-up.md)
 - [`declare-lost` fails closed](declaration-evidence.md)
 - [Segments without a copy, and reading from a declared node](salvage.md)
