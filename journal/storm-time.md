@@ -131,6 +131,11 @@ So the hosts or the size explain most of the full-size figures. The first guess 
 left hosts that withheld over four of eight cores, and the runs differ in which region had such hosts. The p99 of 2,666 is 258 streams whose standbys were on three of them; the first run had none there.
 The real loss is 30 ms at p50 and 40 to 100 at p90 on healthy hosts, from [tails that trailing third copies leave](uplink-pacing.md#a-burst-that-covers-one-batch).
 
+## Release 0.4 on 30 servers
+
+**Question for 30 servers:** with the pacer's longer burst and standbys chosen by delay, do fewer takeovers write a tail on machines with four nodes each, and what is this release's p99 at 6 Mbps?
+The model has no flushes, and one machine carries neither 2,010 streams of 6 Mbps nor hosts that are slow independently.
+
 ## What stands in the way
 
 | Obstacle | Measurement | Not built |
