@@ -30,7 +30,8 @@ func startFleet(t *testing.T) fleet {
 		ip link add bridge0 type bridge; ip address add 10.0.0.254/24 dev bridge0; ip link set bridge0 up`)
 	t.Cleanup(func() { f.removeCgroup(cgroup) })
 	f.writeFile("ssh_config", "User root\nIdentityFile key\nStrictHostKeyChecking no\nUserKnownHostsFile /dev/null\nLogLevel error\nConnectTimeout 60\n")
-	f.writeFile("ansible.cfg", "[defaults]\nlocal_tmp = /run/ansible\nremote_tmp = /run/ansible\n[ssh_connection]\npipelining = true\ncontrol_path_dir = /run/ansible\nssh_common_args = -F ssh_config\n")
+	// Ansible's timeout of 10 s would override ConnectTimeout, and also limits the start of each remote command.
+	f.writeFile("ansible.cfg", "[defaults]\ntimeout = 60\nlocal_tmp = /run/ansible\nremote_tmp = /run/ansible\n[ssh_connection]\npipelining = true\ncontrol_path_dir = /run/ansible\nssh_common_args = -F ssh_config\n")
 	topology := "nodes:\n"
 	for index, name := range nodeNames {
 		topology += fmt.Sprintf("  - {name: %s, region: %s, host: 10.0.0.%d}\n", name, name[:3], index+1)
