@@ -327,3 +327,37 @@ The violation is `end_reason_false_moved` again. The recorder closed that connec
 advised other sessions to move 0.4 s before and 0.7 s after, so the `Advice` probably crossed the close. The node's side was not recorded.
 
 Not checked here: how soon a live reader is back on air, a QUIC connection that changes its address, and the limits of QUIC.
+
+## The outputs, and the delay of live readers
+
+`-outputs` adds two streams through `baton publish`. Each frame has a label from which the checker regenerates it, so no decoder is needed, and the clients
+run in the recorder, which dates each frame. ffmpeg would have hidden those times behind its probing. CI leaves the flag off: it lengthens each run, and has not had 20 runs in that form.
+
+| Promise | Source | Rules |
+|---|---|---|
+| Only committed bytes | outputs | `output_matches_input`, `output_is_committed`, `recording_matches_input` |
+| No gap or repeat; a skip ends at a keyframe, and needs live first or a lag of 3 s | outputs, live-first | `output_has_no_gap`, `output_starts_at_keyframe`, `output_has_its_audio` |
+| Continuous times across handoffs, sessions, skips and wraparound | outputs | `output_times_are_continuous`, `output_tracks_are_in_sync` |
+| An error or a mark, never a short answer | outputs, http-api | `file_covers_its_range`, `file_stays_in_its_range`, `output_reaches_the_end`, `output_closes_only_at_the_end`, `output_error_has_cause`, `forward_succeeds` |
+| A file has the same bytes on every node | outputs | `file_never_changes` |
+| Readers keep up, and live ones return after an outage | guarantees 4, live-first | `output_keeps_up`, `live_reader_keeps_up`, `live_reader_returns` |
+
+The rules detect 39 alterations of a correct record. With `--live-first` removed from the agent, readers returned after 11.7 s, and both rules on live readers failed.
+They allow two things that the manual does not mention. The first two audio frames after a skip can be 8 ms early. The last picture of a killed session is omitted if it fills
+its last packet, since it then looks truncated. An SRT reader stops at its first unrecovered packet.
+
+| Finding | State |
+|---|---|
+| An MP4 file ended with part of a picture | Fixed: [K1300](bugs/k1300-truncated-last-picture.md) |
+| `live.m3u8` refused a broadcast whose last picture is a keyframe | Fixed: [K1301](bugs/k1301-playlist-after-a-last-keyframe.md) |
+| Live readers returned after up to 2.8 s, where the manual had "about 2 s or less" | The manual is corrected. The slow cases wait up to 1.5 s for the next keyframe of a 2 s GOP, which then takes 0.7 s to send and commit on 3 Mbit/s. Eight runs without faults had 67 samples, and medians of 1.0 to 2.5 s. |
+| HLS players fell 7 s behind | The checker, which opened a TLS connection per part. With reuse they are at most 0.7 s behind. |
+
+### The earlier flags of the outside checker
+
+Both recurred in `faults-5x3`, seed 71, at 94135995.
+
+| Flag | Cause |
+|---|---|
+| `repair_incomplete` | That checker waits 3 minutes, which no page promises. It flips 600 bits among thousands of small copies, and the scrubber visits 10 per second. With a longer wait the count reached 0 after 271 s, as the last damaged node finished its pass. Meanwhile it was at most 41. |
+| `probe_slow` | A raw clip waited 3 s for its `end_time`, and then up to 3 s for the chunk after its `start_time`. The waits now overlap. That is not the whole cause: afterwards clips still took up to 7.6 s, and other reads up to 10 s, on saturated CPUs. Each lookup takes several round trips and waits for handoffs, which that load causes every second. The manual now says that lookups add to the 3 s. Their share was not measured. |

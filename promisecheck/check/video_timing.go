@@ -12,7 +12,7 @@ const (
 	delaySampleInterval = 500 * time.Millisecond
 	// joinLimit is how long a new reader may wait for a keyframe.
 	joinLimit = 2500 * time.Millisecond
-	// returnLimit is the "about 2 s" in which live readers are back after an outage, with a margin for the path to the reader.
+	// returnLimit is the keyframe interval plus 1 s, in which live readers are back after an outage.
 	returnLimit = 3 * time.Second
 	// liveDelay is the delay below which a reader counts as back: 1 s above the usual one.
 	liveDelay = 1500 * time.Millisecond
