@@ -160,7 +160,8 @@ func (s *Session) probeAcceptors(probeDuration time.Duration) bool {
 	monitor := s.service.Peers
 	acceptors, responsiveCount := s.service.GetAcceptors(s.publisher.GetStream()), 0
 	for _, node := range acceptors {
-		if min(monitor.ProbeNode(node), probeDuration) < monitor.GetStatus(node).RoundTrip+probeMargin+s.service.env.ReplyMargin {
+		pongAge := monitor.ProbeNode(node)
+		if min(pongAge, probeDuration) < monitor.GetStatus(node).RoundTrip+probeMargin+s.service.env.ReplyMargin {
 			responsiveCount++
 		}
 	}
