@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Measures how soon readers are live again after uplink outages, from the decoded pictures.
+"""Measures the delay from camera to decoded picture, and how soon readers are live again after uplink outages.
 
+  measure_live_delay.py BATON --uplink-mbps 50 --outage-count 0 --outputs srt,rtmp_far_city,hls
   measure_live_delay.py BATON --live-first --uplink-mbps 7.5 --outage-seconds 20
   measure_live_delay.py BATON --live-first --uplink-mbps 9 --outage-seconds 10 --outage-count 3 --changes-city
 
@@ -9,19 +10,39 @@ The stream is 320x180 noise at 30 fps, 6 Mbit/s in total, with a 2 s GOP and AAC
 `baton publish --listen`, and from there to `baton dev` through a token bucket with a 100 ms queue and no delay.
 At the end the encoder stops, the backlog clears, and the recording is compared with the captured frames.
 
-Requires root, iproute2 and ffmpeg. It runs in private network and mount namespaces.
+Requires root, iproute2 and ffmpeg, and for hls also chromium and `npm ci --prefix e2e/browser`.
+It runs in private network and mount namespaces.
 """
-import argparse, json, os, shutil, signal, statistics, subprocess, sys, tempfile, threading, time
+import argparse, http.server, json, os, shutil, signal, statistics, subprocess, sys, tempfile, threading, time
 import urllib.parse, urllib.request
 from collections.abc import Callable, Iterator
 from typing import IO, NamedTuple, TypedDict
 
 WIDTH, HEIGHT, FRAME_RATE, BLOCK_SIZE = 320, 180, 30, 16
 BLOCKS_PER_ROW, BARCODE_BITS = WIDTH // BLOCK_SIZE, 40
+PIXEL_INDEXES = [(bit // BLOCKS_PER_ROW * BLOCK_SIZE + 8) * WIDTH + bit % BLOCKS_PER_ROW * BLOCK_SIZE + 8 for bit in range(BARCODE_BITS)]
 LOW_DELAY_INPUT = "-fflags nobuffer -flags low_delay -probesize 200000 -analyzeduration 300000 -threads 1".split()
 REPORTER = ["ip", "netns", "exec", "reporter"]
 # Readers start at READER_START_SECONDS, and their usual delay is the median from STEADY_START_SECONDS to the first outage.
 READER_START_SECONDS, STEADY_START_SECONDS = 4, 10
+HLS_JS_PATH = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../e2e/browser/node_modules/hls.js/dist/hls.min.js")
+# The player has the default settings of hls.js. It posts the display time and the barcode's bits of each new picture.
+PLAYER_PAGE = f"""<!doctype html><video muted autoplay></video><script src="/hls.js"></script><script>
+const video = document.querySelector("video"), hls = new Hls();
+const context = new OffscreenCanvas({WIDTH}, {HEIGHT}).getContext("2d", {{willReadFrequently: true}});
+hls.loadSource(location.hash.slice(1));
+hls.attachMedia(video);
+let previousBits;
+setInterval(() => {{
+  if (video.readyState < 2) return;
+  const displayTime = Date.now() / 1000;
+  context.drawImage(video, 0, 0);
+  const pixels = context.getImageData(0, 0, {WIDTH}, {2 * BLOCK_SIZE}).data;
+  const bits = {PIXEL_INDEXES}.map((index) => +(pixels[4 * index] > 128)).join("");
+  if (bits !== previousBits) fetch("/", {{method: "POST", body: JSON.stringify([displayTime, bits])}});
+  previousBits = bits;
+}}, 30);
+</script>"""
 
 
 class Node(TypedDict):
@@ -63,7 +84,7 @@ start_time: float
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("baton")
-    parser.add_argument("--outputs", default="live,in_order", help="comma-separated: live, live_far_city, in_order, srt, rtmp")
+    parser.add_argument("--outputs", default="live,in_order", help="comma-separated: live, in_order, srt, rtmp, hls; each also with the suffix _far_city")
     parser.add_argument("--live-first", action="store_true")
     parser.add_argument("--publish-flags", default="", help="further flags of baton publish")
     parser.add_argument("--uplink-mbps", type=float, default=7.5)
@@ -141,6 +162,12 @@ def compute_checksum(timestamp_ms: int) -> int:
     return (sum(timestamp_ms.to_bytes(4, "big")) * 7 + 90) & 255
 
 
+def parse_barcode(bits: str) -> int | None:
+    """Returns the capture time in ms, or None if the checksum is wrong."""
+    timestamp_ms, checksum = divmod(int(bits, 2), 256)
+    return timestamp_ms if checksum == compute_checksum(timestamp_ms) else None
+
+
 def build_frame(timestamp_ms: int, noise: bytes) -> bytes:
     bits = format(timestamp_ms << 8 | compute_checksum(timestamp_ms), "040b")
     rows = [b"".join((b"\xeb" if bit == "1" else b"\x10") * BLOCK_SIZE for bit in bits[index:index + BLOCKS_PER_ROW])
@@ -171,12 +198,9 @@ def decode_timestamps(name: str, input_arguments: list[str], stdin: Redirection)
         stdin=stdin, stdout=subprocess.PIPE)
     assert decoder.stdout
     while len(frame := decoder.stdout.read(WIDTH * 32)) == WIDTH * 32:
-        value = 0
-        for bit in range(BARCODE_BITS):
-            row, column = divmod(bit, BLOCKS_PER_ROW)
-            value = value * 2 + (frame[(row * BLOCK_SIZE + 8) * WIDTH + column * BLOCK_SIZE + 8] > 128)
-        if value & 255 == compute_checksum(value >> 8):
-            yield value >> 8
+        timestamp_ms = parse_barcode("".join("1" if frame[index] > 128 else "0" for index in PIXEL_INDEXES))
+        if timestamp_ms is not None:
+            yield timestamp_ms
 
 
 def read_stream(node: Node, *flags: str) -> IO[bytes]:
@@ -185,18 +209,55 @@ def read_stream(node: Node, *flags: str) -> IO[bytes]:
     return reader.stdout
 
 
+def record_sample(name: str, display_time: float, timestamp_ms: int) -> None:
+    now = display_time - start_time
+    samples.setdefault(name, []).append(Sample(now, now - timestamp_ms / 1000, timestamp_ms))
+
+
+def play_hls(name: str, node: Node) -> None:
+    hls_js = open(HLS_JS_PATH, "rb").read()
+
+    class PlayerHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            is_script = self.path == "/hls.js"
+            self.send_response(200)
+            self.send_header("Content-Type", "text/javascript" if is_script else "text/html")
+            self.end_headers()
+            self.wfile.write(hls_js if is_script else PLAYER_PAGE.encode())
+
+        def do_POST(self) -> None:
+            display_time, bits = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            timestamp_ms = parse_barcode(bits)
+            if timestamp_ms is not None:
+                record_sample(name, display_time, timestamp_ms)
+            self.send_response(204)
+            self.end_headers()
+
+        def log_message(self, format: str, *parameters: object) -> None:
+            pass
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), PlayerHandler)
+    # As root, Chromium does not start with its sandbox. This namespace has no route to any other host.
+    start_process("chromium-" + name, ["chromium", *"""--headless --no-sandbox --disable-gpu --no-first-run --disable-background-networking
+        --disable-background-timer-throttling --remote-debugging-port=0""".split(), f"--user-data-dir={data_directory}/{name}",
+        f"http://127.0.0.1:{server.server_port}/#{node['url']}/v1/streams/news/hls/live.m3u8?token={cluster['token']}"])
+    server.serve_forever()
+
+
 def measure_output(name: str) -> None:
-    node, url = cluster["nodes"][-1 if name == "live_far_city" else 0], "-"
+    output = name.removesuffix("_far_city")
+    node, url = cluster["nodes"][0 if output == name else -1], "-"
     stdin: Redirection = subprocess.DEVNULL
-    if name == "srt":
+    if output == "hls":
+        return play_hls(name, node)
+    if output == "srt":
         url = f"{node['srt_url']}?streamid=read:news:{cluster['token']}"
-    elif name == "rtmp":
+    elif output == "rtmp":
         url = f"{node['rtmp_url']}/news?token={cluster['token']}"
     else:
-        stdin = read_stream(node, "--follow", "--latest-keyframe" if name == "in_order" else "--live")
+        stdin = read_stream(node, "--follow", "--latest-keyframe" if output == "in_order" else "--live")
     for timestamp_ms in decode_timestamps(name, [*LOW_DELAY_INPUT, "-i", url], stdin):
-        now = time.time() - start_time
-        samples.setdefault(name, []).append(Sample(now, now - timestamp_ms / 1000, timestamp_ms))
+        record_sample(name, time.time(), timestamp_ms)
 
 
 def read_status() -> StreamStatus:
@@ -242,12 +303,12 @@ def print_output(name: str, end: float) -> None:
     rows = [row for row in samples.get(name, []) if STEADY_START_SECONDS <= row.decode_seconds < end]
     steady_delays = [delay for now, delay, _ in rows if now < arguments.outage_start_seconds]
     if not steady_delays:
-        print(f"{name:13} decoded no frame between {STEADY_START_SECONDS} s and the first outage, and {len(rows)} after that")
+        print(f"{name:17} decoded no frame between {STEADY_START_SECONDS} s and the first outage, and {len(rows)} after that")
         return
     usual_delay = statistics.median(steady_delays)
     ends = [*(outage_end - arguments.outage_seconds for outage_end in outage_ends[1:]), end]
     steps = [later.timestamp_ms - earlier.timestamp_ms for earlier, later in zip(rows, rows[1:])]
-    print(f"{name:13} usual_delay={usual_delay:.2f} max_delay={max(row.delay_seconds for row in rows):.1f} last_delay={rows[-1].delay_seconds:.2f}",
+    print(f"{name:17} usual_delay={usual_delay:.2f} max_delay={max(row.delay_seconds for row in rows):.2f} last_delay={rows[-1].delay_seconds:.2f}",
           f"skipped={sum(step for step in steps if step > 100) / 1000:.1f} repeated_frames={sum(step <= 0 for step in steps)}",
           f"time_to_live={','.join(find_time_to_live(rows, usual_delay, *period) for period in zip(outage_ends, ends))}")
 
@@ -255,7 +316,7 @@ def print_output(name: str, end: float) -> None:
 def print_recording() -> None:
     recorded = list(decode_timestamps("recording", ["-i", "-"], read_stream(cluster["nodes"][0])))
     payload_bytes = read_status()["committed_offset"]
-    print(f"recording     captured_frames={len(captured_times)} recorded_frames={len(recorded)} is_exact={recorded == captured_times}",
+    print(f"recording         captured_frames={len(captured_times)} recorded_frames={len(recorded)} is_exact={recorded == captured_times}",
           f"uplink_to_payload={count_uplink_bytes() / payload_bytes:.3f} owners={','.join(owners)}")
 
 
