@@ -26,8 +26,7 @@ type natsCluster struct {
 	clientAddresses [siteCount][siteCount]string
 	proxies         proxyGroup
 	cancel          context.CancelCauseFunc
-	// reservedSockets keep the ports of the servers until stop.
-	reservedSockets []int
+	ports           reservedPorts
 	exitWatchers    sync.WaitGroup
 	isKilled        [siteCount]atomic.Bool
 }
@@ -83,24 +82,6 @@ func (c *natsCluster) killServer(site int) {
 	_ = c.servers[site].Process.Kill() // It fails only if the server has already exited.
 }
 
-// reserveAddress binds a socket with SO_REUSEADDR and does not listen on it. Linux lets a server
-// listen on that address, but assigns its port to no outgoing connection and to no listener on port 0.
-func (c *natsCluster) reserveAddress() (string, error) {
-	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return "", fmt.Errorf("reserve a port: %w", err)
-	}
-	c.reservedSockets = append(c.reservedSockets, socket)
-	optionErr := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
-	bindErr := syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
-	address, addressErr := syscall.Getsockname(socket)
-	err = errors.Join(optionErr, bindErr, addressErr)
-	if err != nil {
-		return "", fmt.Errorf("reserve a port: %w", err)
-	}
-	return fmt.Sprint("127.0.0.1:", address.(*syscall.SockaddrInet4).Port), nil
-}
-
 // configureNetwork starts the proxies, and returns the network configuration of each server.
 func (c *natsCluster) configureNetwork(ctx context.Context) ([]string, error) {
 	// Servers advertise a listener that closes every connection, so gossiped routes cannot bypass the proxies.
@@ -110,7 +91,7 @@ func (c *natsCluster) configureNetwork(ctx context.Context) ([]string, error) {
 	}
 	var addresses [2 * siteCount]string
 	for index := range addresses {
-		addresses[index], err = c.reserveAddress()
+		addresses[index], err = c.ports.reserveAddress()
 		if err != nil {
 			return nil, err
 		}
@@ -145,9 +126,7 @@ func (c *natsCluster) stop() {
 		_ = server.Wait() // It reports the SIGKILL of the cancellation.
 	}
 	c.proxies.Wait()
-	for _, socket := range c.reservedSockets {
-		_ = syscall.Close(socket)
-	}
+	c.ports.release()
 }
 
 // readCPUSeconds returns the user and system time of all servers. A killed server is included,

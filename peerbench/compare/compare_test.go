@@ -34,6 +34,19 @@ func TestSystemsRunTheSameJob(t *testing.T) {
 	}
 }
 
+func TestMediaMTXRecordsTheJob(t *testing.T) {
+	t.Parallel()
+	err := findMediaMTXPrograms()
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	measured, err := runJob(t.Context(), mediaMTXSystem, t.TempDir(), job{streamCount: 3, bitrateKbps: 800, duration: 4 * time.Second})
+	require.NoError(t, err)
+	require.NoError(t, measured.failure)
+	require.InEpsilon(t, 3*4*100_000, measured.AckedBytes, 0.1)
+	require.Positive(t, measured.StreamsPerCore)
+}
+
 func TestServerExitFailsTheRunWithItsLastLogLine(t *testing.T) {
 	executable := filepath.Join(t.TempDir(), "nats-server")
 	script := "#!/bin/sh\ncase $2 in */b.conf) echo starting >&2; echo bind failed >&2;; *) exec sleep 600;; esac\n"

@@ -1,7 +1,8 @@
-// Command compare gives Baton and NATS JetStream the same job, and prints the results side by side.
+// Command compare gives Baton, NATS JetStream and MediaMTX the same job, and prints the results side by side.
 //
 // Each system runs twice, each time on a new cluster: without a fault to measure CPU time and ack
-// latency, and with a killed server to measure resume time. ../README.md describes the method.
+// latency, and with a killed server to measure resume time. MediaMTX is one server, and has only the
+// first run. ../README.md describes the method.
 package main
 
 import (
@@ -19,7 +20,7 @@ import (
 	"time"
 )
 
-const batonSystem = "baton"
+const batonSystem, mediaMTXSystem = "baton", "mediamtx"
 
 // syncIntervals has the sync_interval of each JetStream system. The server's default is 2m.
 var syncIntervals = map[string]string{"jetstream": "2m", "jetstream-always": "always"}
@@ -32,7 +33,7 @@ func main() {
 	flag.IntVar(&j.bitrateKbps, "bitrate-kbps", 6000, "bitrate of each stream")
 	flag.DurationVar(&j.duration, "duration", 25*time.Second, "duration of the run without a fault")
 	chunkMilliseconds := flag.Int("chunk-interval-ms", 100, "time between the chunks of a stream")
-	peers := flag.String("peers", "jetstream,jetstream-always", "systems to compare with Baton")
+	peers := flag.String("peers", "jetstream,jetstream-always", "systems to compare with Baton; also mediamtx, which needs mediamtx and ffmpeg in $PATH")
 	dataDirectory := flag.String("data-directory", "/var/tmp", "parent of the temporary data directory")
 	flag.Parse()
 	j.chunkInterval = time.Duration(*chunkMilliseconds) * time.Millisecond
@@ -45,8 +46,13 @@ func main() {
 func validateFlags(j job, peers []string) error {
 	const maxChunkBytes = 1_000_000 // NATS limits a message to 1 MiB, headers included.
 	for _, peer := range peers {
-		if syncIntervals[peer] == "" {
-			return fmt.Errorf("-peers has %q, expected jetstream or jetstream-always", peer)
+		if peer == mediaMTXSystem {
+			err := findMediaMTXPrograms()
+			if err != nil {
+				return fmt.Errorf("-peers has %q: %w", peer, err)
+			}
+		} else if syncIntervals[peer] == "" {
+			return fmt.Errorf("-peers has %q, expected jetstream, jetstream-always or mediamtx", peer)
 		}
 	}
 	switch {
@@ -93,9 +99,11 @@ func compareSystems(steadyJob job, peers []string, dataDirectory string) error {
 		if err != nil {
 			return err
 		}
-		r.failover, err = runJob(ctx, system, directory, failoverJob)
-		if err != nil {
-			return err
+		if system != mediaMTXSystem {
+			r.failover, err = runJob(ctx, system, directory, failoverJob)
+			if err != nil {
+				return err
+			}
 		}
 		rows, failures = append(rows, r), errors.Join(failures, r.steady.failure, r.failover.failure)
 	}
@@ -130,8 +138,12 @@ func runJob(ctx context.Context, system, directory string, j job) (result, error
 		return result{}, err
 	}
 	defer os.RemoveAll(runDirectory)
-	if system == batonSystem {
+	switch system {
+	case batonSystem:
 		return runBaton(ctx, filepath.Join(directory, "baton"), runDirectory, j)
+	case mediaMTXSystem:
+		return runMediaMTX(ctx, runDirectory, j)
+	default:
+		return runJetStream(ctx, filepath.Join(directory, "nats-server"), runDirectory, syncIntervals[system], j)
 	}
-	return runJetStream(ctx, filepath.Join(directory, "nats-server"), runDirectory, syncIntervals[system], j)
 }

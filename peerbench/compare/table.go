@@ -10,6 +10,7 @@ const differences = `Ratios are Baton's advantage. Ack latency and streams/core 
 TLS: Baton has it between nodes, JetStream does not; clients use none.
 fsync: before each ack in baton and jetstream-always; every 2 min in jetstream.
 Detection: clients see the kill at once. JetStream's resume includes its 4-9 s election timeout.
+MediaMTX is one server with one unsynced recording: it has no replica, TLS, ack or resume.
 `
 
 // row holds the two runs of one system.
@@ -28,6 +29,10 @@ func printTable(output io.Writer, j job, rows []row) error {
 		name := r.system
 		if r.steady.failure != nil || r.failover.failure != nil {
 			name += " (FAILED)"
+		}
+		if r.system == mediaMTXSystem {
+			fmt.Fprintf(table, "%s\t-\t-\t-\t%.1f\t%s\t-\t-\n", name, r.steady.StreamsPerCore, formatRatio(baton.steady.StreamsPerCore, r.steady.StreamsPerCore))
+			continue
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%.1f\t%s\t%s\t%s/%s\n", name,
 			r.failover.Resume.Count, formatDistribution(r.failover.Resume), formatRatio(r.failover.Resume.P99, baton.failover.Resume.P99),
