@@ -47,6 +47,7 @@ and [where a storm's time goes](storm-time.md).
 - [Moves that caused further moves](move-cascades.md)
 - [Peer transport](transport.md)
 - [Peer links under loss](peer-links.md)
+- [Frames behind BBR's round-trip probe](bbr-probe.md)
 - [Sealed records between nodes](sealed-records.md)
 - [The boot of 600 nodes, and the redials after an outage](boot-time.md)
 

@@ -65,7 +65,7 @@ With [the tick](ticks.md), three pairs without a disk gave 0.75, 0.77 and 0.76 o
 storage: 1.2 to 1.4 times the streams per core, which misses both the goal of 2 and the minimum of 1.6.
 
 With 500 streams, two of three runs had slow acks near second 13. In a longer run, third copies trailed by 200 MB at second 15, and acks were slow at second 22.
-BBR's probe of the round trip, every 10 s, on links of 3 Gbit/s would fit that, but it was not confirmed. Release 3 showed no such peak.
+The cause was [BBR's probe of the round trip](bbr-probe.md). Release 3 showed no such peak.
 
 ## What remains
 

@@ -101,7 +101,7 @@ Of the owner's five completed runs, which had no audit, only the last of 17ebdf7
 Memory stayed under 2 GiB, with 140 to 1,251 rolls against 9 and 27. Every owner handed off over 1,200 sessions, so none carried 2,000 streams.
 
 With 500 streams on one owner on packet links, the ack p99 rose to between 270 and 375 ms in the eleventh second, with and without polled peers.
-That matches the 10 s after which BBR probes the round trip, which was not confirmed. One of the two runs with polling was overloaded during its start.
+The cause was [BBR's probe of the round trip](bbr-probe.md). One of the two runs with polling was overloaded during its start.
 
 ## Wrong guesses
 
