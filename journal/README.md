@@ -23,7 +23,6 @@ and [where a storm's time goes](storm-time.md).
 - [Answers that stay true](final-answers.md)
 - [A standby and two failure detectors](standby.md)
 - [Standbys chosen by delay and share](standby-cost.md)
-- [An early Hello instead of a successor segment](early-takeover.md)
 - [When a direct connection takes over](direct-takeover.md)
 - [Tails in a storm, without a change of rule S4](inline-tails.md)
 - [Copying a large recovery tail](large-tails.md)
@@ -144,6 +143,7 @@ and [where a storm's time goes](storm-time.md).
 
 ## Replaced designs
 
+- [An early Hello instead of a successor segment](early-takeover.md)
 - [Overload and congestion](overload.md)
 - [The encoder's reconnect path](reconnect-path.md)
 - [The encoder's failure timeout](encoder-failure-timeout.md)
