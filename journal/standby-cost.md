@@ -54,6 +54,22 @@ The final code, with the p99 of the moved streams and of the others:
 **Cost:** in the 10 s after the hosts turn slow, a node accepts 31 handshakes instead of 20. During a storm it accepts fewer (52 against 67, and 49 against 59 in the reference storm), because a roll no longer replaces
 a standby at once. A client has no standby during its handshake. **The change has not run on separate machines.**
 
+On one machine, 15 real nodes with 85 streams made no such change without a slow node. With a neighbor under `slow_cpu`, three alternating pairs showed **no clear gain**: its stalls of under 100 ms are near the 50 ms threshold.
+
+| Slowdown factor | Worst of 45 moved streams: before; after | Streams that the slow node took: before; after |
+|---|---|---|
+| 4 | 1,069, 888, 915; 811, 874, 920 | 12, 13, 13; 9, 11, 5 |
+| 12 | 888, 1,121, 1,039; 821, 1,105, 977 | 0, 0, 0; 0, 2, 5 |
+
+## Placement
+
+Two changes of the replicas' placement were tried on top, and not kept. The p99s on crowded hosts were 1,549 and 956 without them.
+
+| Change | Moved; others |
+|---|---|
+| Prefer a replica whose mean pong delay is lower, in steps of 25 ms | 1,519; 911 |
+| The tolerance for uneven copies is four of the node's own streams, and not four of 6 Mbps | 1,452; 1,050 |
+
 ## Why takeovers write a tail
 
 The cut is the second highest length or the watermark. If the third copy trails, the owner's death therefore leaves the second copy's last chunks on one disk. On crowded hosts most third copies trail. The tail is
