@@ -16,6 +16,14 @@ A part is published after 0.2 s, when ffmpeg's muxer may still hold 0.7 s of aud
 That state is in the hash of each name, and a node now loads at least three segments, of which it does not list the first. Stored audio at a time with silence is omitted, since
 a browser that sees a decode time step back discards the video up to the next keyframe.
 
+A fixed 0.9 s also replaced continuous audio that arrives in longer batches, as an independent tester (a model) found. The wait is now at least twice the last batch. Frames omitted in 16 s from ffmpeg:
+
+| Options | Fixed | Twice the batch |
+|---|---|---|
+| AAC at 16 kbps, `-max_delay 5000000` | 45 of 251 | 0 |
+| `-chunk_duration 2000000` | 238 of 751 | 0 |
+| PES packets of 2.5 s, longer than the first GOP | 393 of 751 | 118, at the start, where a segment without audio looks like a pause |
+
 ## The files of another node
 
 | Option | Result |

@@ -13,8 +13,9 @@ import (
 const maxSilenceTicks = 60 * mpegts.ClockRate
 
 // silenceFiller fills the pauses of the audio beside a video track: a browser plays only times that both tracks have.
-// Audio has paused once no frame has arrived during hls.MinAudioGapTicks of video. The silence stays that far behind
-// the video, since the muxer may hold the audio that ends the pause. The zero value is for the start of a timeline.
+// Audio has paused once no frame has arrived during hls.MinAudioGapTicks of video, or during twice the duration of its last
+// batch if that is longer, as with large PES packets. The silence stays hls.MinAudioGapTicks behind the video, since the
+// muxer may hold the audio that ends the pause. The zero value is for the start of a timeline.
 type silenceFiller struct {
 	hasStarted bool
 	// endTicks is the end of the last audio frame. endsWithSilence is set if that frame is not a stored one.
@@ -38,9 +39,11 @@ func (f *silenceFiller) describeState() []byte { return fmt.Append(nil, *f) }
 // fillPart returns the frames of a part with silence, and without audio at times that already have silence.
 // Its video ends at videoTicks, and all its audio has format.
 func (f *silenceFiller) fillPart(frames []*demux.Frame, format *demux.Format, videoTicks int64) (filled []*demux.Frame) {
+	var batchTicks int64
 	for _, frame := range frames {
 		if frame.TrackIndex == demux.FirstAudioTrack {
-			f.pauseTicks = videoTicks + hls.MinAudioGapTicks
+			batchTicks += frame.DurationTicks
+			f.pauseTicks = videoTicks + max(hls.MinAudioGapTicks, 2*batchTicks)
 			if f.endsWithSilence && frame.DecodeTicks+frame.DurationTicks/2 < f.endTicks {
 				continue
 			}

@@ -59,14 +59,18 @@ func TestPauseOfTheAudioLeavesNoGapInItsTrack(t *testing.T) {
 
 func TestSilenceReplacesNoAudioThatKeepsArriving(t *testing.T) {
 	const partTicks, frameTicks = mpegts.ClockRate / 5, 1920
-	for name, lagTicks := range map[string]int64{"audio behind the video": 3 * mpegts.ClockRate, "audio before the video": -3 * mpegts.ClockRate} {
+	for name, arrival := range map[string]struct{ lagTicks, intervalTicks int64 }{
+		"audio behind the video": {3 * mpegts.ClockRate, 4 * partTicks},
+		"audio before the video": {-3 * mpegts.ClockRate, 4 * partTicks},
+		"large PES packets":      {0, 2 * mpegts.ClockRate},
+	} {
 		t.Run(name, func(t *testing.T) {
 			var filler silenceFiller
 			format, audioTicks := defaultAAC.getFormat(), int64(0)
 			filler.start(0, true)
 			for videoTicks := int64(partTicks); videoTicks < 20*mpegts.ClockRate; videoTicks += partTicks {
 				var frames []*demux.Frame
-				for ; videoTicks%(4*partTicks) == 0 && audioTicks < videoTicks-lagTicks; audioTicks += frameTicks {
+				for ; videoTicks%arrival.intervalTicks == 0 && audioTicks < videoTicks-arrival.lagTicks; audioTicks += frameTicks {
 					frames = append(frames, &demux.Frame{Payload: mpegts.Payload{TrackIndex: demux.FirstAudioTrack, DecodeTicks: audioTicks}, Format: format, DurationTicks: frameTicks})
 				}
 				require.Equal(t, frames, filler.fillPart(frames, format, videoTicks))
