@@ -28,27 +28,9 @@ func (c testCluster) recreateWithoutLastNode() (running []*localcluster.Node, ab
 	return running, c.Nodes[len(running)]
 }
 
-func TestNewClusterOfFiveSitesIsReadyWithoutANodeThatJoinsLater(t *testing.T) {
+func TestNewClusterNamesAnAbsentNodeAndContinuesAfterItsDeclaration(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	running, late := c.recreateWithoutLastNode()
-	for _, node := range running {
-		c.waitUntilReady(node)
-	}
-	data, publisher := generateRandomBytes(400_000), c.startClient(running, "publish", "news")
-	publisher.writeInput(data[:200_000])
-	c.waitForCommit(running[0], "news", 200_000)
-
-	require.NoError(t, late.Start())
-	c.waitUntilReady(late)
-	publisher.writeInput(data[200_000:])
-	publisher.requireSuccess()
-	requireEqualBytes(t, data, c.readStream([]*localcluster.Node{late}, "news"))
-}
-
-func TestNewClusterOfFourSitesNamesAnAbsentNodeAndContinuesAfterItsDeclaration(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, withSites("abcd", ""))
 	running, absent := c.recreateWithoutLastNode()
 	waitUntil(t, "/readyz names only the absent node", func() bool {
 		_, err := running[0].ReadMetrics(t.Context())

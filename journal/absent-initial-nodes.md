@@ -2,7 +2,7 @@
 
 ## Problem
 
-A group formed only once all its members had replied, since none had a history (L5). Of 600 new servers a few never start, and each kept about two shards, and their other members, from becoming ready.
+A group forms only once all its members have replied, since none has a history (L5). Of 600 new servers a few never start, and each keeps about two shards, and their other members, from becoming ready.
 
 ## Options
 
@@ -11,28 +11,24 @@ A bootstrap file says that an empty disk has lost nothing. It can be stale, sinc
 | Members with a file count each other, and need | Result |
 |---|---|
 | A majority, themselves included | **Unsafe.** a and b form a group of three, and choose a record. a is replaced with a stale file, b is cut off, and c starts for the first time. a and c cannot tell that from a new cluster, and form a second one. With five, d and e take the place of c. |
-| **A majority made of other members (kept)** | Four of five. Two such sets share three members, so one of them knows the replacement's earlier disk and revokes its file, even with two stale files. |
-| A list of the absent nodes from the operator | `declare-lost` is that already. |
+| A majority made of other members | **Removed**, see below. Four of five. Two such sets share three members, so one of them knows the replacement's earlier disk and revokes its file, even with two stale files. |
+| **A list of the absent nodes from the operator (kept)** | `declare-lost` is that already, and `/readyz` now names it. |
 
-A group of three thus still needs all its members, and no rule can do better: the runs above look the same to a and c. The node that starts late has promised nothing, and catches up as after any restart.
-It raises the minimum epoch to its clock, which only clears the read caches.
+## The rule that was removed
 
-With 600 nodes and 256 groups of five, two of three absent nodes share a group in about 4% of the cases, by calculation. Nodes of one site never do.
+"Let a new group of five form without one of its members" added the second option, and "Require all members for a new group again" removed it. Its searches in `protomodel` found no violation
+with one erased member of three (834,894 states), and no reused incarnation with two of five (487,814 states, without records).
 
-## Evidence
+An independent tester (a model) then erased four. That is outside the fault model, but [the manual](../docs/operations.md#lost-records) tells the operator to give exactly those nodes a bootstrap file,
+and a read-only mount keeps a stale one on every node. On real processes, with five sites and six ended streams, the fifth node started 8 s after the others:
 
-| Search in `protomodel` | Result |
-|---|---|
-| `B3-bootstrap` | No violation in 834,894 states |
-| That, with `bootstrapWithMajority` | A chosen record is lost in 18 steps |
-| `B5-bootstrap`, with two erased members | No incarnation is reused in 487,814 states |
-| That, with one and `bootstrapWithMajority` | One is reused in 9 steps |
-| `B5-bootstrap-deep`, with records | No violation in 100,000 random runs |
+| | Without the survivor | After its return |
+|---|---|---|
+| 3028b0d | `no_quorum`, and `/readyz` names the survivor | All six streams are whole, once the operator has accepted the loss. |
+| Four of five | Ready. Existing streams are `not_found`, and three new publishers start at offset 0. | After 28 s those three have only the new bytes, two are still `not_found`, and one is whole. |
 
-The last is weak evidence: those runs also miss the violation of `bootstrapWithMajority`. A complete search of five members with records exceeded 15 million states, so `B5-bootstrap` has no proposers,
-and its catch-ups do not interleave. `TestStaleBootstrapFilesFormNoSecondGroupWithALateNode` has the records.
+The four cannot tell this from a new cluster with an absent node, so only the operator can decide. Another kind of file for a recovery would leave the stale ones.
 
-## Cost
+**Tests.** `TestErasedMembersWithBootstrapFilesAwaitTheSurvivor`, `TestNewClusterNamesAnAbsentNodeAndContinuesAfterItsDeclaration`.
 
-A second group needed five empty members with a file, and now needs four: for example three stale files and the node that never started, while the fifth is unreachable. Both are outside the fault model.
-A node that restarts after its first registration, while another of its groups has not formed, waits for all members of that group as before.
+**Cost.** The name of a node that is declared lost cannot be used again, so a late server is added under another.

@@ -19,8 +19,6 @@ type acceptorConfig struct {
 	Directed                bool // restricts scheduling and restarts so that BFS reaches 8 restarts; see emitDirected
 	Witness, StaleWitness   bool // restarts of the process alone, and boots that ignore the witness; see acceptor_witness.go
 	Join                    bool // with Move and without Witness, one node is in both groups; see acceptor_join.go
-	Bootstrap               bool // all members start empty with a bootstrap file, and an erased one may have a stale file
-	AtomicCatchUp           bool // a catch-up that has begun completes before any other step
 }
 
 type acceptorDisk struct {
@@ -33,7 +31,6 @@ type acceptorDisk struct {
 
 type quorum struct {
 	replies, caughtUpCount uint8
-	bootstrappingCount     uint8
 	incarnations           [maxMembers]uint8
 	merged                 acceptorDisk
 }
@@ -49,7 +46,6 @@ type member struct {
 	disk, snapshot             acceptorDisk
 	phase, highestSent, served uint8 // highest incarnation sent in a Register; highest that voted
 	lost, wiped                bool  // wiped: started on an empty disk and has not caught up since
-	isBootstrapping            bool  // started empty with a bootstrap file, which no peer has revoked
 	restartCount               uint8 // counted only in a directed search
 	quorum                     quorum
 	staleLearned               uint8 // 1 + result of an earlier boot's first round (noNonce only)
@@ -118,11 +114,7 @@ func (config *acceptorConfig) addReply(quorum *quorum, sender int, disk acceptor
 
 func (config *acceptorConfig) CreateInitialState() (state acceptorState) {
 	for index := range config.GroupSize {
-		member := &state.members[index]
-		member.disk.initialized = true
-		if config.Bootstrap {
-			member.phase, member.wiped, member.isBootstrapping = learning, true, true
-		}
+		state.members[index].disk.initialized = true
 	}
 	for index := 0; config.Witness && index < config.getMemberCount(); index++ {
 		member := &state.members[index]
@@ -173,12 +165,6 @@ func (config *acceptorConfig) EmitSuccessors(state *acceptorState, emit func(Ste
 		config.emitDirected(state, emit)
 		return
 	}
-	for index := 0; config.AtomicCatchUp && index < config.GroupSize; index++ {
-		if member := &state.members[index]; member.phase == registering || member.quorum.replies != 0 {
-			config.emitCatchUp(state, index, emit)
-			return
-		}
-	}
 	if config.Join {
 		config.emitJoin(state, emit)
 	}
@@ -195,7 +181,7 @@ func (config *acceptorConfig) EmitSuccessors(state *acceptorState, emit func(Ste
 			config.emitVotes(state, index, emit)
 		}
 		for peer := range config.getMemberCount() {
-			if !config.AtomicCatchUp && peer != index && hasBit(config.getGroupMask(index), peer) && state.members[peer].phase != stopped && state.members[peer].disk.vector[index] < member.highestSent {
+			if peer != index && hasBit(config.getGroupMask(index), peer) && state.members[peer].phase != stopped && state.members[peer].disk.vector[index] < member.highestSent {
 				next := *state
 				next.members[peer].disk.vector[index] = member.highestSent
 				emit(Step{"Register(%d) of member %d reaches member %d, reply lost", int(member.highestSent), index, peer}, next)
@@ -255,15 +241,9 @@ func (config *acceptorConfig) emitVotes(state *acceptorState, index int, emit fu
 }
 
 // hasEnoughPeers implements the definition of "its peers" in L5.
-func (config *acceptorConfig) hasEnoughPeers(member *member) bool {
-	quorum := &member.quorum
-	replyCount, newPeerCount := countBits(quorum.replies), int(quorum.caughtUpCount+quorum.bootstrappingCount)
-	if config.Has(bootstrapWithMajority) {
-		newPeerCount++
-	}
+func (config *acceptorConfig) hasEnoughPeers(quorum *quorum) bool {
+	replyCount := countBits(quorum.replies)
 	switch {
-	case member.isBootstrapping && newPeerCount >= config.getMajority():
-		return true
 	case config.Has(noL5OtherMembers):
 		return replyCount+1 >= config.getMajority()
 	case !config.Has(caughtUpPeers) && !config.Has(excludeWipedPeers):
@@ -311,20 +291,14 @@ func (config *acceptorConfig) emitCatchUp(state *acceptorState, index int, emit 
 		if config.GroupSize > 3 && (source.phase == caughtUp && config.Has(caughtUpPeers) || !source.wiped && config.Has(excludeWipedPeers)) {
 			member.quorum.caughtUpCount++ // in a group of 3 both clauses of L5 require both peers
 		}
-		if source.isBootstrapping {
-			member.quorum.bootstrappingCount++
-		}
-		if phase == learning && reply.vector[index] > 0 {
-			member.isBootstrapping = false
-		}
 		switch merged := member.quorum.merged; {
 		case config.canResume(member, index):
 			member.phase, member.lost, member.quorum = caughtUp, false, quorum{}
-		case config.hasEnoughPeers(member) && phase == learning:
+		case config.hasEnoughPeers(&member.quorum) && phase == learning:
 			config.startRegistration(member, index, merged.vector[index])
 			merged.vector = [maxMembers]uint8{}
 			config.mergeDisk(&member.disk, merged)
-		case config.hasEnoughPeers(member):
+		case config.hasEnoughPeers(&member.quorum):
 			config.finishCatchUp(&next, member, merged)
 		}
 		emit(Step{format, index, peer, int(member.disk.incarnation)}, next)
@@ -345,7 +319,7 @@ func (config *acceptorConfig) finishCatchUp(state *acceptorState, member *member
 	merged.initialized = merged.initialized || config.Has(noHandoverMarker)
 	config.mergeDisk(&member.disk, merged)
 	member.phase, member.lost, member.wiped, member.quorum = caughtUp, false, false, quorum{}
-	member.disk.resumable, member.isBootstrapping = config.Witness, false
+	member.disk.resumable = config.Witness
 	if config.Has(checkIncarnations) {
 		if member.disk.incarnation <= member.served {
 			state.violation = 1
@@ -399,7 +373,6 @@ func (config *acceptorConfig) emitRestart(state *acceptorState, index int, emit 
 	if !config.Has(noL5) {
 		member.phase = learning
 	}
-	member.isBootstrapping = member.isBootstrapping && member.disk.incarnation == 0
 	emit(Step{intactDiskFormat, index, 0, 0}, next)
 	otherLostCount, otherWiped := 0, false
 	for peer := range config.getMemberCount() {
@@ -411,11 +384,6 @@ func (config *acceptorConfig) emitRestart(state *acceptorState, index int, emit 
 	if canRollBack || otherLostCount == 1 && otherWiped && config.Has(twoWipedMembers) {
 		member.lost, member.disk = true, acceptorDisk{initialized: index < config.GroupSize}
 		member.wiped = config.Has(excludeWipedPeers) || config.Has(twoWipedMembers)
-		if config.Bootstrap {
-			member.isBootstrapping = true
-			emit(Step{"restart member %d, empty disk with a stale bootstrap file", index, 0, 0}, next)
-		}
-		member.isBootstrapping = false
 		emit(Step{"restart member %d, empty disk", index, 0, 0}, next)
 		member.disk, member.wiped = member.snapshot, false
 		if canRollBack && member.disk != (acceptorDisk{}) {

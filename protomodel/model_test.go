@@ -65,12 +65,6 @@ func TestScenarios(t *testing.T) {
 		{specification: "B3-join-deep:noJoinCatchUp", runCount: 10_000, expectedViolation: lostRecord},
 		{specification: "B3-join-deep:noInheritMarker", runCount: 10_000, expectedViolation: lostRecord},
 
-		{specification: "B3-bootstrap"},
-		{specification: "B3-bootstrap:bootstrapWithMajority", expectedViolation: lostRecord},
-		{specification: "B5-bootstrap:checkIncarnations,excludeWipedPeers,twoWipedMembers"},
-		{specification: "B5-bootstrap:checkIncarnations,excludeWipedPeers,bootstrapWithMajority", expectedViolation: "an incarnation number that already voted was reused"},
-		{specification: "B5-bootstrap-deep:excludeWipedPeers", runCount: 3000},
-
 		{specification: "J"},
 		{specification: "J:noW4BaseBoot", expectedViolation: forgottenVote},
 		{specification: "J:noW4Generation", expectedViolation: forgottenVote},

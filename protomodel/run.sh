@@ -40,7 +40,7 @@ run_rules() {
 
 run_random() {
   run_model -runs 500000 A-{deep,deep-n2,retry-deep}:checkStaleFence,checkDataLoss A-deep:fenceByEpoch,acceptKeepsPromise \
-    {B3-deep,B5-deep,B3-move-deep}:checkIncarnations B3-join-deep B5-bootstrap-deep:excludeWipedPeers{,\,twoWipedMembers}
+    {B3-deep,B5-deep,B3-move-deep}:checkIncarnations B3-join-deep
 }
 
 # The restart witness. No violation is expected; model_test.go has its mutants.

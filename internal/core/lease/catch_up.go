@@ -43,10 +43,8 @@ func (s *Service) startCatchUp(self *member) {
 
 // hasEnoughPeers reports whether the sources for which isCounted holds are "its peers" of L5.
 func (s *Service) hasEnoughPeers(catchUp *transfer, isCounted func(*source) bool) bool {
-	isForming := s.isForming(s.findMember(catchUp.getID()))
 	withHistoryCount := catchUp.countSources(func(peer *source) bool {
-		return isCounted(peer) && peer.report.HasHistory || // L5: not one that started empty,
-			isCounted(peer) && isForming && peer.report.IsForming // L5: unless both have a bootstrap file.
+		return isCounted(peer) && peer.report.HasHistory // L5: not one that started empty.
 	})
 	return withHistoryCount >= catchUp.CountMajority() || // L5: a majority of the group made of other members.
 		s.hasAllPeers(catchUp, isCounted) && s.hasIntactMajority(catchUp, isCounted) // L5: failing that, all other members.

@@ -21,13 +21,6 @@ func (s *Service) isOlderThanGroup(self *member) bool {
 		!self.isRetired && s.chosenMap.Shards[self.shardIndex].Move != nil
 }
 
-// isForming reports that self joins a group of a new cluster. Such members count each other for L5, so a group of five forms
-// without one of them. See journal/absent-initial-nodes.md.
-func (s *Service) isForming(self *member) bool {
-	return s.isBootstrapping && // L5: no peer has revoked its bootstrap file.
-		self.Generation == 1 && !self.HasHistory
-}
-
 // recordStoreAge follows an exchange with the majority of a group, which would have sent a later map.
 func (s *Service) recordStoreAge() {
 	if s.local.FirstGeneration == 0 {

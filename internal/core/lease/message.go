@@ -117,8 +117,6 @@ type report struct {
 	IsOlderThanGroup bool `cbor:"7,keyasint,omitempty"`
 	// HasAcceptedLoss is the member's Service.hasAcceptedLoss.
 	HasAcceptedLoss bool `cbor:"8,keyasint,omitempty"`
-	// IsForming is the result of the member's Service.isForming.
-	IsForming bool `cbor:"9,keyasint,omitempty"`
 }
 
 // pageRequest asks for the store entries in Ranges, in that order, up to the limits of a page.

@@ -204,7 +204,7 @@ func (s *Service) handleReportRequest(from env.Sender, request *reportRequest, r
 		digest, err := s.table.getShardDigest(self.shardIndex)
 		if err == nil {
 			reply.Reports[index] = &report{
-				memberState: self.memberState, IsCaughtUp: self.isCaughtUp, IsRetired: self.isRetired, Digest: digest, IsOlderThanGroup: s.isOlderThanGroup(self), IsForming: s.isForming(self),
+				memberState: self.memberState, IsCaughtUp: self.isCaughtUp, IsRetired: self.isRetired, Digest: digest, IsOlderThanGroup: s.isOlderThanGroup(self),
 				HasAcceptedLoss: s.hasAcceptedLoss,
 			}
 		}

@@ -135,23 +135,3 @@ func TestDelayedKeyResetSparesAPublisherThatFollowsADeletion(t *testing.T) {
 		finish a => ended
 	`)
 }
-
-func TestNewClusterCommitsWithoutANodeThatJoinsLater(t *testing.T) {
-	state := startScript(1, 5, "crash a b c d e")
-	for _, node := range state.Nodes {
-		node.Disk.Wipe()
-		node.CanBootstrap = true
-	}
-	state.continueScript(`
-		restart a b c d
-		run 5s
-		connect a => resumed=0
-		append a => acked=100
-		restart e
-		run 5s
-		append a => acked=200
-		crash a
-		connect e => resumed=200
-		append e => acked=300
-	`)
-}

@@ -219,16 +219,6 @@ var leaseMutants = []Mutant{
 		Replacement: "return true",
 	},
 	{
-		Name: "L5 only a forming member counts forming peers", File: "core/lease/catch_up.go", Test: "core/lease.TestStaleBootstrapFilesFormNoSecondGroupWithALateNode",
-		Original:    "isForming && peer.report.IsForming",
-		Replacement: "(isForming || true) && peer.report.IsForming",
-	},
-	{
-		Name: "L5 a peer without a bootstrap file is not forming", File: "core/lease/catch_up.go", Test: "core/lease.TestEmptyPeersWithoutBootstrapFilesFormNoGroup",
-		Original:    "isForming && peer.report.IsForming",
-		Replacement: "isForming",
-	},
-	{
 		Name: "L5 a majority is intact", File: "core/lease/data_loss.go", Test: "core/lease.TestGroupWithoutAnIntactMajorityDoesNotAnswer",
 		Original:    "intactCount >= catchUp.CountMajority()",
 		Replacement: "intactCount >= 1",
