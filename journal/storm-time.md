@@ -66,7 +66,8 @@ single runs. The next run's reset cut off the last one's audit, so it has no ver
 
 **Question for 30 servers, again:** with the uplink pacer, does the storm beat e548b14 in each pair, and does the early takeover gain 50 ms at p99? Local runs on packets vary by more than that.
 
-It beats e548b14 in each pair, twice narrowly, and the early takeover does not gain at p99; [the manual](../docs/benchmarks.md#regional-storm-on-separate-machines) has the figures.
+At 70b73d43 it beats e548b14 in each pair, twice narrowly: 1,149, 1,231 and 1,172 against 2,489, 1,367 and 1,216. The neighbors' p99 was 907, 1,133 and 1,444 against 2,423, 845 and 872.
+The early takeover does not gain at p99.
 The pacer came with other changes, so its own gain on machines is not known. This is the run with the median p99, of **799 at p50 and 1,172 at p99: 2 and 3 times the limit.**
 
 | Phase ends, in ms after the old owner's last ack | p50 | p90 | p99 | Last |
@@ -136,11 +137,42 @@ The real loss is 30 ms at p50 and 40 to 100 at p90 on healthy hosts, from [tails
 **Question for 30 servers:** with the pacer's longer burst and standbys chosen by delay, do fewer takeovers write a tail on machines with four nodes each, and what is this release's p99 at 6 Mbps?
 The model has no flushes, and one machine carries neither 2,010 streams of 6 Mbps nor hosts that are slow independently.
 
+All runs were valid, without a violation. A first attempt started the load before the nodes and gave nothing, so only one pair compares the two commits.
+
+| Run, in order | Moved p50 | Moved p99 | Moved max | Neighbors' p99 | Tails written | Advised moves |
+|---|---|---|---|---|---|---|
+| 35fd8b38, 6 Mbps, 134 moved streams per load machine | 971 | 1,660 | 2,003 | 2,670 | 193 | 9 |
+| 35fd8b38, 120 nodes at 1 Mbps | 825 | 1,104 | 1,275 | 652 | 420 | 264 |
+| 94135995, the same | 833 | 1,306 | 1,462 | 925 | 107 | 38 |
+| 35fd8b38, 6 Mbps, 100 moved streams per load machine | 814 | 1,225 | 2,364 | 777 | 137 | 2 |
+| Again | 755 | 1,087 | 1,234 | 663 | 150 | 7 |
+| Again | 739 | 1,148 | 2,008 | 640 | 22 | 15 |
+
+**Fewer tails are not shown.** Most advised moves write one, and the rest vary with the hosts. The pair's gain of 200 ms is a single pair. The neighbors of the first run had a load machine that lost 3.8 of its 6 cores.
+The last run has the median p99: **739 at p50 and 1,148 at p99, or 1.8 and 2.9 times the limit.**
+
+| Phase ends, in ms after the old owner's last ack | p50 | p90 | p99 | Last |
+|---|---|---|---|---|
+| The client gives up the old owner | 308 | 359 | 377 | 384 |
+| `Resume` arrives | 692 | 830 | 1,089 | 1,964 |
+| The first new ack arrives | 720 | 863 | 1,124 | 2,208 |
+| Worst ack delay, by each machine's worst stream | 950 | 1,212 | 2,007 | 2,007 |
+| **Durations** | | | | |
+| Prepare | 105 | 120 | 157 | 169 |
+| Writing a tail | 0 | 0 | 148 | 215 |
+| Propose | 106 | 124 | 164 | 192 |
+
+In the first 1.2 s the median neighbor computed for 29% of its cores' time, lost 5% to its host and was idle for 59%. It sent 0.92 Gbit/s, and its disk was busy for 16%.
+**The slowest waited between client and node.** That took about 150 ms for the typical stream and 450 to 550 for the slowest, whose takeovers were as fast as any. It was the largest excess of 105 of the
+slowest 123 streams of the three runs. The likely cause is the method: 100 clients share a load machine that can send 1.2 Gbit/s, and resend 30 MB at once. With 134 the p99 was 500 ms higher. A run with fewer was not made.
+Two streams of 1,206 took over 2 s. For each, one node finished a takeover after 0.8 to 0.9 s, but the client resumed at another.
+
 ## What stands in the way
 
 | Obstacle | Measurement | Not built |
 |---|---|---|
+| Resends that share an uplink with other clients' `Hello`s | 300 to 400 ms of the slowest streams on 30 servers | A run with a load machine per 30 moved streams |
+| Detection and five one-way trips | 310 ms and 360 ms of a typical 740 | A [successor segment](early-takeover.md), whose bound is 50 to 100 ms |
+| A tail before the proposal | 5 to 35% of takeovers, 50 to 150 ms each | [Writing it during the proposal](rebuilt-tails.md#what-remains) |
+| A standby or replica on a starved host | The slowest machines' streams are 2 to 4 times as late as the median machine's. [A standby's cost](standby-cost.md) gains 20% in the model, and has not run on 600 nodes. | A second standby, or hedged appends |
 | Cost per chunk, not per byte | 67 streams of 1 Mbps take 0.4 cores, and of 6 Mbps 0.7 | One append and one ack message per peer and tick |
-| Standbys on slow hosts | 36 takeovers per node at the median, and 115 at most. [The standby's cost](standby-cost.md) gains a fifth of the p99 in the model. | Standbys beyond the owner's nine remote candidates |
-| A standby or replica on a starved host | The slowest machines' streams are 2 to 4 times as late as the median machine's | A second standby, or hedged appends |
-| Detection and five one-way trips | 320 ms and 200 ms of a typical 780 | Resending the chunks with the early `Hello` |
