@@ -49,14 +49,19 @@ func (s *Service) rankStandby(node topology.NodeID) (rank int) {
 }
 
 // estimateCost returns a time that grows with that of a handoff to node, if this node failed with all its sessions.
-func (s *Service) estimateCost(node topology.NodeID, replicas []topology.NodeID) time.Duration {
-	cost := s.Peers.GetStatus(node).RoundTrip + pongDelayFactor*s.Peers.GetMeanPongDelay(node)
+// At its own standby, s counts with at most the mean load. A large session would otherwise find any other node cheaper.
+func (s *Session) estimateCost(node topology.NodeID, replicas []topology.NodeID) time.Duration {
+	service := s.service
+	cost := service.Peers.GetStatus(node).RoundTrip + pongDelayFactor*service.Peers.GetMeanPongDelay(node)
 	if len(replicas) > 0 && !slices.Contains(replicas, node) {
 		cost += copyPenalty
 	}
-	if assigned, found := s.assignments.Get(node); found && assigned.load > 0 {
-		totalPenalty := min(maxLoadPenalty, loadPenalty*time.Duration(s.assignedCount))
-		cost += time.Duration(float64(totalPenalty) * float64(assigned.load) / float64(s.assignedLoad))
+	if assigned, found := service.assignments.Get(node); found && assigned.load > 0 {
+		load, totalPenalty := assigned.load, min(maxLoadPenalty, loadPenalty*time.Duration(service.assignedCount))
+		if node == s.advice.Standby {
+			load -= max(0, s.load-service.assignedLoad/int64(service.assignedCount))
+		}
+		cost += time.Duration(float64(totalPenalty) * float64(load) / float64(service.assignedLoad))
 	}
 	return cost
 }
@@ -72,7 +77,7 @@ func (s *Session) listCandidates(replicas []topology.NodeID) []topology.NodeID {
 func (s *Session) chooseBest(candidates, replicas []topology.NodeID) topology.NodeID {
 	service := s.service
 	return slices.MinFunc(candidates, func(a, b topology.NodeID) int {
-		return cmp.Or(cmp.Compare(service.rankStandby(a), service.rankStandby(b)), cmp.Compare(service.estimateCost(a, replicas), service.estimateCost(b, replicas)))
+		return cmp.Or(cmp.Compare(service.rankStandby(a), service.rankStandby(b)), cmp.Compare(s.estimateCost(a, replicas), s.estimateCost(b, replicas)))
 	})
 }
 
@@ -95,7 +100,7 @@ func (s *Session) updateStandby(replicas []topology.NodeID) {
 		s.assignStandby(best, s.load)
 	case !isReviewDue:
 		return
-	case rankGain == 0 && service.estimateCost(best, replicas)+minCostGain < service.estimateCost(current, replicas):
+	case rankGain == 0 && s.estimateCost(best, replicas)+minCostGain < s.estimateCost(current, replicas):
 		s.assignStandby(best, s.load)
 		service.nextReplacementAt = now + replacementInterval
 	}

@@ -1,6 +1,7 @@
 package standby_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,10 +61,12 @@ func TestStandbysFollowNewReplicasAtALimitedRate(t *testing.T) {
 	require.GreaterOrEqual(t, countFollowers(), 40)
 }
 
-// smallPublisher has 1 Mbps.
-type smallPublisher struct{ idlePublisher }
+type sizedPublisher struct {
+	idlePublisher
+	load int64
+}
 
-func (*smallPublisher) GetLoad() int64 { return flow.AssumedBitrate / 6 }
+func (p *sizedPublisher) GetLoad() int64 { return p.load }
 
 func TestSmallStreamsAreSpreadLikeLargeOnes(t *testing.T) {
 	c := startCluster()
@@ -71,7 +74,7 @@ func TestSmallStreamsAreSpreadLikeLargeOnes(t *testing.T) {
 	c.RunFor(time.Minute)
 	counts := map[topology.NodeID]int{}
 	for range 30 {
-		publisher := &smallPublisher{idlePublisher{replicas: []topology.NodeID{"b/1", "a/1", "c/1"}}}
+		publisher := &sizedPublisher{idlePublisher{replicas: []topology.NodeID{"b/1", "a/1", "c/1"}}, flow.AssumedBitrate / 6}
 		c.GetNode("b/1").Run(func() {
 			c.engines["b/1"].Standby.OpenSession(publisher, func(advice standby.Advice) { counts[advice.Standby]++ })
 		})
@@ -79,4 +82,18 @@ func TestSmallStreamsAreSpreadLikeLargeOnes(t *testing.T) {
 	}
 	require.InDelta(t, 10, counts["c/1"], 1)
 	require.Equal(t, 30, counts["a/1"]+counts["c/1"])
+}
+
+// A session that has most of its owner's load would have that share at any standby.
+func TestLargeStreamAmongSmallOnesKeepsItsStandby(t *testing.T) {
+	const audioLoad, videoLoad = flow.StreamOverhead + 8_000, 8 * flow.AssumedBitrate
+	c, adviceCount := startCluster(), 0
+	for _, load := range append(slices.Repeat([]int64{audioLoad}, 60), videoLoad) {
+		publisher := &sizedPublisher{idlePublisher{replicas: []topology.NodeID{"b/1", "a/1", "c/1"}}, load}
+		c.GetNode("b/1").Run(func() { c.engines["b/1"].Standby.OpenSession(publisher, func(standby.Advice) { adviceCount++ }) })
+	}
+	c.RunFor(20 * time.Second)
+	adviceCount = 0
+	c.RunFor(20 * time.Second)
+	require.Zero(t, adviceCount)
 }
