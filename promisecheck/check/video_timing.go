@@ -39,14 +39,19 @@ func (v *video) checkClose(o output) {
 	}
 }
 
-// isLiveReader reports whether o follows the live log of a live-first stream.
-func (v *video) isLiveReader(o output) bool {
-	var upgradedAt history.Time
-	for _, fault := range v.record.Faults {
+// findUpgradeEnd returns the time from which the cluster has the new release, or 0 in a run without an upgrade.
+func (s *stream) findUpgradeEnd() (upgradedAt history.Time) {
+	for _, fault := range s.record.Faults {
 		if fault.Kind == "upgrade" {
 			upgradedAt = max(upgradedAt, fault.End+releaseGateDelay)
 		}
 	}
+	return upgradedAt
+}
+
+// isLiveReader reports whether o follows the live log of a live-first stream.
+func (v *video) isLiveReader(o output) bool {
+	upgradedAt := v.findUpgradeEnd()
 	index := slices.IndexFunc(v.Video.Sessions, func(session *history.VideoSession) bool { return session.Start >= upgradedAt })
 	startsInTime := o.Start > v.findFirstArrival(index) || upgradedAt == 0 && (o.Kind == history.Forward || o.Kind == history.LiveRead)
 	return o.canSkip() && index >= 0 && startsInTime
