@@ -24,3 +24,15 @@ faults: [{at_s: 4, type: partition, target: a, peer: all, duration_s: 4}]
 	require.Positive(t, report["handoff_count"])
 	require.GreaterOrEqual(t, report.getNumber("start_ms", "p50"), 80.0, "a commit crosses a link of 80 ms")
 }
+
+func TestBenchAddsASiteOnPackets(t *testing.T) {
+	t.Parallel()
+	testenv.RequireNetworkNamespaces(t)
+	_, report := runBenchProcess(t, "--packets", "--workload", writeWorkload(t, `
+duration_s: 2
+sites: [{name: a}, {name: b}, {name: c}, {name: d}]
+broadcasters: [{bitrate_kbps: 200, start_s: 0}]
+faults: [{at_s: 1, type: add, target: d}]
+`))
+	require.Len(t, report["membership_changes"], 1)
+}

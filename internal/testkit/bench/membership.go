@@ -62,7 +62,11 @@ func (r *localRun) applyChange(ctx context.Context, change workload.Change, moni
 }
 
 func (r *localRun) runClientCommand(ctx context.Context, servers []*localcluster.Node, arguments []string) error {
-	command := exec.CommandContext(ctx, r.Executable, arguments...)
+	arguments = append([]string{r.Executable}, arguments...)
+	if r.links != nil {
+		arguments = r.links.clientHost.WrapCommand(arguments...)
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env = append(os.Environ(), "BATON_SERVER="+strings.Join(localcluster.ListURLs(servers...), ","),
 		"BATON_TOKEN="+r.cluster.Token, "BATON_TOKEN_FILE=", "BATON_CA_FILE="+r.getCAFile())
 	output, err := command.CombinedOutput()
