@@ -222,8 +222,12 @@ func TestLiveLogOfAPublisherThatNeverReturnsStaysReadable(t *testing.T) {
 	// A live log that falls behind skips to the latest keyframe.
 	const groupBytes = liveFramesPerKeyframe * liveFrameBytes
 	require.True(t, bytes.HasSuffix(remainder, input[(len(input)-1)/groupBytes*groupBytes:]))
+	previousEnd := 0
 	for frame := range slices.Chunk(remainder, liveFrameBytes) {
-		require.True(t, bytes.Contains(input, frame), "the remainder has a frame that the input lacks: %.10s", frame)
+		offset := bytes.Index(input, frame)
+		isValidSkip := offset > previousEnd && (previousEnd == 0 || offset%groupBytes == 0)
+		require.True(t, offset == previousEnd || isValidSkip, "the remainder has the frame at offset %d after offset %d", offset, previousEnd)
+		previousEnd = offset + len(frame)
 	}
 	require.Less(t, len(recording)+len(remainder), len(input))
 	_, body := r.sendRequest(r.Nodes[1], http.MethodGet, "/v1/streams/news/data?live_log="+epoch)
