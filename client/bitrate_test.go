@@ -36,17 +36,32 @@ func getSingleConnectionConfig(cluster *fakeCluster) Config {
 	return config
 }
 
+// followRecommendation encodes at the recommended bitrate. It returns the longest backlog after 20 s, and the used share of the uplink.
+func followRecommendation(t *testing.T, cluster *fakeCluster, config Config) (maxBacklog time.Duration, uplinkShare float64) {
+	cluster.uplinkBytesPerSecond = 400_000 / 8
+	publisher := startPublisher(t, config, PublisherOptions{})
+	getBitrate := func() int64 { return min(cmp.Or(publisher.GetStatus().RecommendedBitsPerSecond, 600_000), 600_000) }
+	encodeFrames(t, publisher, time.Minute, getBitrate, func(elapsed time.Duration) {
+		if elapsed > 20*time.Second {
+			maxBacklog = max(maxBacklog, publisher.GetStatus().UnackedDuration)
+		}
+	})
+	return maxBacklog, float64(publisher.GetStatus().AckedBytes) / (400_000 / 8 * 60)
+}
+
 func TestEncoderThatFollowsTheRecommendationStaysLive(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		cluster.uplinkBytesPerSecond = 400_000 / 8
-		publisher := startPublisher(t, getSingleConnectionConfig(cluster), PublisherOptions{})
-		getBitrate := func() int64 { return min(cmp.Or(publisher.GetStatus().RecommendedBitsPerSecond, 600_000), 600_000) }
-		encodeFrames(t, publisher, time.Minute, getBitrate, func(elapsed time.Duration) {
-			if elapsed > 20*time.Second {
-				require.Less(t, publisher.GetStatus().UnackedDuration, 2*time.Second)
-			}
-		})
-		require.Greater(t, publisher.GetStatus().AckedBytes, int64(0.8*400_000/8*60))
+		maxBacklog, uplinkShare := followRecommendation(t, cluster, getSingleConnectionConfig(cluster))
+		require.Less(t, maxBacklog, 2*time.Second)
+		require.Greater(t, uplinkShare, 0.8)
+	})
+}
+
+func TestRecommendationLimitsTheBacklogOnSeveralConnections(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		maxBacklog, uplinkShare := followRecommendation(t, cluster, cluster.getConfig())
+		require.Less(t, maxBacklog, 8*time.Second) // The encoder's own bitrate gives 20 s.
+		require.Greater(t, uplinkShare, 0.6)
 	})
 }
 
