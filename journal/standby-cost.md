@@ -70,6 +70,12 @@ Two changes of the replicas' placement were tried on top, and not kept. The p99s
 | Prefer a replica whose mean pong delay is lower, in steps of 25 ms | 1,519; 911 |
 | The tolerance for uneven copies is four of the node's own streams, and not four of 6 Mbps | 1,452; 1,050 |
 
+**Endless revision.** At first a session's load counted only against its current standby. One stream of 48 Mbps among 60 audio streams then found every other node cheaper, and the small ones moved away from it:
+100 changes in 20 s on an idle cluster, which is the limit. It now counts there with at most the mean load, and none changes. Omitting its load entirely also raised the threshold of equal sessions by 4 ms,
+which left too many on a delayed replica in `TestStandbysLeaveADelayedReplicaUntilItRecovers`.
+
+A client of 0.3 dials a new standby only after 1 to 2 s, or once its owner has been silent for 300 ms. An outage within that time after a change costs it that handshake.
+
 ## Why takeovers write a tail
 
 The cut is the second highest length or the watermark. If the third copy trails, the owner's death therefore leaves the second copy's last chunks on one disk. On crowded hosts most third copies trail. The tail is

@@ -43,5 +43,11 @@ since it is near the target of the required ones. All figures are from the simul
 
 In the load model, on six new seeds, the median p99s of the reference storm are the same with and without trials: 993 ms for the moved streams, and 733 ms for the others.
 In the storm with slow nodes, which varies most with the seed, they **rise** from 1,032 to 1,188 ms and from 670 to 811 ms, while the limit that the test fits to those seeds falls from 3,060 to 1,796 ms.
+That rise was the seeds' noise. These are geometric means of the p99s in ms, with and without trials. Every run with trials had some, and on slow nodes they start about 0.5 s into the storm.
+
+| Storm | Seeds | Moved | Ratio and standard error | Worst seed | Others | Worst seed |
+|---|---|---|---|---|---|---|
+| With slow nodes | 36 | 1,116; 1,169 | 0.95 ± 0.04 | 1,871; 2,790 | 941; 927 | 3,672; 2,424 |
+| On crowded hosts | 16 | 1,574; 1,543 | 1.02 ± 0.03 | 2,274; 2,276 | 902; 899 | 2,652; 3,467 |
 
 **Tests.** `TestThirdCopiesContinueBehindTheQueueOfOtherTraffic`, `TestThirdCopiesKeepYieldingOnAFullUplink`.
