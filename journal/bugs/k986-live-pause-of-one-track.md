@@ -37,6 +37,11 @@ A node without any format now declares a track of stereo at 48 kHz, since hls.js
 
 **Tests.** `TestPauseOfTheAudioLeavesNoGapInItsTrack`, `TestNodeThatFindsTheAudioTrimmedServesTheFilesOfAnother`, `TestBrowserPlaysLivePlaylistThroughAnAudioPause`.
 
+## Open: the segment after a wrong guess
+
+A node that has assumed another format omits the resumed audio until the next keyframe. That segment then starts with 0.9 s of silence, which other nodes do not need. Its name has the
+same format and another hash, so each replies 503 to the other's. Equal bytes would leave a gap on the first node. `TestKnownIssueNodesDifferAfterAnAssumedAudioFormat` shows it.
+
 ## Open: a pause of the video
 
 No picture repeats the last one without transcoding, so `index.m3u8` repeats all frames since the keyframe, up to 4 MiB, in each segment. In each part that would be 20 MiB/s.

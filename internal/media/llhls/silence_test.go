@@ -100,3 +100,28 @@ func TestKnownIssuePauseOfTheVideoLeavesAGapInItsTrack(t *testing.T) {
 		require.NotEmpty(t, listTrackFragments(t, listed, demux.VideoTrack), "a segment has no video: %d", listed.Media)
 	}
 }
+
+func TestKnownIssueNodesDifferAfterAnAssumedAudioFormat(t *testing.T) {
+	knownissue.ExpectFailure(t, "K986", "a segment has two names")
+	chunks := mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t))
+	segments := packageChunks(t, chunks, hls.Sequence{})
+	// Both nodes start at the second segment, in a pause of the mono audio that ends within the third.
+	pauseEnd := (segments[2].mark.Offset + segments[3].mark.Offset) / 2
+	getLastFile := func(format *demux.Format) File {
+		var demuxer demux.Demuxer
+		p := &packager{first: hls.Segment{Start: segments[1].mark.Offset, Sequence: segments[1].Sequence}}
+		p.latestFormats[demux.FirstAudioTrack] = format
+		for _, chunk := range chunks {
+			frames, err := demuxer.AddChunk(chunk)
+			require.NoError(t, err)
+			for _, frame := range frames {
+				if chunk.Offset >= segments[1].mark.Offset && (frame.IsMainTrack() || chunk.Offset >= pauseEnd) {
+					require.NoError(t, p.addFrame(&frame))
+				}
+			}
+		}
+		require.Len(t, p.segments, 3)
+		return p.segments[2].describeFile(PartFile, 0)
+	}
+	require.Equal(t, getLastFile(segments[0].init.audio.getFormat()), getLastFile(nil), "a segment has two names")
+}
