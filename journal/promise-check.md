@@ -351,7 +351,19 @@ its last packet, since it then looks truncated. An SRT reader stops at its first
 | An MP4 file ended with part of a picture | Fixed: [K1300](bugs/k1300-truncated-last-picture.md) |
 | `live.m3u8` refused a broadcast whose last picture is a keyframe | Fixed: [K1301](bugs/k1301-playlist-after-a-last-keyframe.md) |
 | Live readers returned after up to 2.8 s, where the manual had "about 2 s or less" | The manual is corrected. The slow cases wait up to 1.5 s for the next keyframe of a 2 s GOP, which then takes 0.7 s to send and commit on 3 Mbit/s. Eight runs without faults had 67 samples, and medians of 1.0 to 2.5 s. |
-| HLS players fell 7 s behind | The checker, which opened a TLS connection per part. With reuse they are at most 0.7 s behind. |
+| HLS players fell 7 s behind | The checker, which opened a TLS connection per part. With reuse they were at most 0.7 s behind without faults, and 3.2 s in a run with faults. |
+
+### Runs after both fixes
+
+None violated a rule. The load average was 50 to 150 on 32 cores, so the fault runs checked few delays, and none a return after an outage.
+
+| Seeds | Nodes | Faults | Resumes; on QUIC | Committed |
+|---|---|---|---|---|
+| 10, 11, 15, 81 | 15 | 141 | 1,095; 224 | 2.0 GB |
+| 12, 82: rolling upgrades from 3028b0d | 15 | 87, with the upgrades | 438; 49 | 1.2 GB |
+| 13, 14 | 3, 8 | 47 | 247; 56 | 0.6 GB |
+
+Seeds 90 and 91 ran 15 nodes for 70 s on exclusive cores. With at most one other site down, no reader was over 0.8 s behind, in 344 samples.
 
 ### The earlier flags of the outside checker
 
@@ -359,5 +371,5 @@ Both recurred in `faults-5x3`, seed 71, at 94135995.
 
 | Flag | Cause |
 |---|---|
-| `repair_incomplete` | That checker waits 3 minutes, which no page promises. It flips 600 bits among thousands of small copies, and the scrubber visits 10 per second. With a longer wait the count reached 0 after 271 s, as the last damaged node finished its pass. Meanwhile it was at most 41. |
-| `probe_slow` | A raw clip waited 3 s for its `end_time`, and then up to 3 s for the chunk after its `start_time`. The waits now overlap. That is not the whole cause: afterwards clips still took up to 7.6 s, and other reads up to 10 s, on saturated CPUs. Each lookup takes several round trips and waits for handoffs, which that load causes every second. The manual now says that lookups add to the 3 s. Their share was not measured. |
+| `repair_incomplete` | That checker waits 3 minutes, which no page promises. It flips 600 bits among thousands of small copies, and the scrubber visits 10 per second. With a longer wait the count reached 0 after 271 s, as the last damaged node finished its pass. Meanwhile it was at most 125. |
+| `probe_slow` | A raw clip waited 3 s for its `end_time`, and then up to 3 s for the chunk after its `start_time`. The waits now overlap. That is not the whole cause: afterwards clips still took up to 7.6 s, and other reads up to 10 s, on saturated CPUs. Each lookup takes several round trips and waits for handoffs, which that load causes every second. The manual now says that lookups add to the 3 s. Without faults, but with those handoffs and saturated CPUs, the slowest clip took 5.2 s. The lookups were not timed by themselves. |
