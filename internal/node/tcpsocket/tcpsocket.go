@@ -16,9 +16,6 @@ type SendState struct {
 	UnackedBytes int
 	// IsReceiverFull says that the peer does not read. Before Linux 5.4 it is always true.
 	IsReceiverFull bool
-	// IsProbingRoundTrip says that BBR has cut the window to 4 packets without a loss. It does that for
-	// 200 ms, at most every 10 s, to measure the round trip.
-	IsProbingRoundTrip bool
 	// TimeoutCount is the number of retransmission timeouts since the last acknowledgement.
 	TimeoutCount int
 	// PacingRate is in bytes per second.

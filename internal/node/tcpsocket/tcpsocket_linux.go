@@ -14,10 +14,6 @@ const (
 	optionMinRetransmissionTimeout = 45
 	// initialWindowPackets is the congestion window of a new or idle connection.
 	initialWindowPackets = 10
-	// probeWindowPackets is the congestion window of BBR's PROBE_RTT mode.
-	probeWindowPackets = 4
-	// congestionStateOpen is TCP_CA_Open.
-	congestionStateOpen = 0
 )
 
 // SelectBBR selects a congestion control that does not take random loss for congestion. It fails
@@ -82,7 +78,6 @@ func convertInfo(info *unix.TCPInfo, usesBBR bool) SendState {
 		UnsentBytes:          int(info.Notsent_bytes),
 		UnackedBytes:         int(info.Unacked-min(info.Sacked, info.Unacked)) * packetBytes,
 		IsReceiverFull:       info.Snd_wnd < info.Snd_mss,
-		IsProbingRoundTrip:   usesBBR && windowPackets == probeWindowPackets && info.Ca_state == congestionStateOpen,
 		TimeoutCount:         int(info.Retransmits),
 		PacingRate:           float64(info.Pacing_rate),
 		RoundTrip:            time.Duration(info.Rtt) * time.Microsecond,

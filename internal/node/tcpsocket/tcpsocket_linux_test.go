@@ -43,14 +43,6 @@ func TestOnlyBBRKeepsItsWindowWhileIdle(t *testing.T) {
 	require.Equal(t, initialWindowPackets*1000, convertInfo(idle, false).FreeWindowBytes)
 }
 
-func TestOnlyBBRsLeastWindowWithoutLossIsAProbe(t *testing.T) {
-	const congestionStateRecovery = 3
-	require.True(t, convertInfo(&unix.TCPInfo{Snd_cwnd: 4}, true).IsProbingRoundTrip)
-	require.False(t, convertInfo(&unix.TCPInfo{Snd_cwnd: 4}, false).IsProbingRoundTrip)
-	require.False(t, convertInfo(&unix.TCPInfo{Snd_cwnd: 5}, true).IsProbingRoundTrip)
-	require.False(t, convertInfo(&unix.TCPInfo{Snd_cwnd: 4, Ca_state: congestionStateRecovery}, true).IsProbingRoundTrip)
-}
-
 func TestListenerAcknowledgesABacklogBeforeItReads(t *testing.T) {
 	listener, err := Listen("127.0.0.1:0")
 	require.NoError(t, err)

@@ -117,20 +117,12 @@ func (s *striper) pollConnections(connections []*connection, now time.Time) {
 			s.updateSendState(c)
 		}
 		c.stripe.isWindowFull, c.stripe.isStalled = false, c.stripe.isStalled && c.stripe.AckedBytes < writtenBytes
-		if !c.stripe.isStalled && s.needsResend(c.stripe.SendState) {
+		if !c.stripe.isStalled && c.stripe.TimeoutCount >= stalledTimeoutCount {
 			s.markStalled(c)
 		}
 	}
 	s.path.measurePath(connections, now)
 	s.releaseAckedFrames()
-}
-
-// needsResend reports whether other connections would deliver a connection's frames sooner: its route may have
-// failed, or BBR's probe holds unsent bytes, and with them all later frames of the link. On a path with a queue, a
-// resend would only lengthen that. See journal/bbr-probe.md.
-func (s *striper) needsResend(state tcpsocket.SendState) bool {
-	isHeldByProbe := state.IsProbingRoundTrip && state.UnsentBytes > state.WindowBytes && !s.path.hasQueue()
-	return isHeldByProbe || state.TimeoutCount >= stalledTimeoutCount
 }
 
 func (s *striper) markStalled(c *connection) {
