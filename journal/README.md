@@ -139,6 +139,7 @@ and [where a storm's time goes](storm-time.md).
 - [Runs on separate machines](real-machines.md)
 - [The baseline](baseline.md)
 - [Figures of the first release](first-release-figures.md)
+- [Figures from before release 0.4](earlier-figures.md)
 - [Earlier quick comparisons](quick-comparisons.md)
 
 ## Replaced designs

@@ -70,7 +70,7 @@ With 40 moved streams the four cores were saturated, and two runs without paddin
 
 ## On 30 servers
 
-In three alternating pairs of the [reference storm](../docs/benchmarks.md#regional-storm-on-separate-machines), the median fell from 783, 775 and 799 to 684, 656 and 705. The p99 rose from
+In three alternating pairs of the [reference storm](earlier-figures.md#regional-storm-on-separate-machines), the median fell from 783, 775 and 799 to 684, 656 and 705. The p99 rose from
 1,149, 1,231 and 1,172 to 1,252, 1,354 and 1,210. That misses the 50 ms that a default needs. Probably the earlier takeovers and the padding meet the rolls of the new owners' other streams on
 the same full uplink; that was not traced. A switch that is off would have kept a safety rule (L8), three protocol fields and about 1,200 lines for a gain at the median alone.
 

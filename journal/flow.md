@@ -80,7 +80,7 @@ withheld up to 60% of a machine's CPU time. Each row adds to the one above, and 
 | Other machines: 42c205a | 4,792 | |
 | Closed writers free their memory, and late live traffic lowers the spare capacity | 2,913; 3,211 | Takeovers took 200 without a tail, and up to 1,150 with one. |
 | Six connections for tails; replicas connect to standbys in advance (together) | 4,996; 1,792; 4,119 | Streams of the neighboring regions fell 12 to 18 s behind. In a trace they were those of the weakest node. |
-| An overloaded owner moves four sessions per second, to any partner with room | [Current figures](../docs/benchmarks.md#regional-storm-on-separate-machines) | |
+| An overloaded owner moves four sessions per second, to any partner with room | [The record of that time](earlier-figures.md#regional-storm-on-separate-machines) | |
 
 Wrong guess: the model predicts the machines. Its links queue but never drop, and a packet costs it no CPU time.
 

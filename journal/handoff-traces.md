@@ -2,7 +2,7 @@
 
 With the [standby](standby.md), `regional-storm` saturated its machine, and readers and reconnects missed their targets.
 A temporary log of each client's dials, notices, acks and chunks showed the causes. Times are in ms. Traces come
-from reduced workloads on a busy host; [docs/benchmarks.md](../docs/benchmarks.md#handoffs) has the final figures.
+from reduced workloads on a busy host; [the record of that time](earlier-figures.md#handoffs) has the final figures.
 A cost below is that of the traced instance. Only the gains that say so were measured alone.
 
 ## Small streams

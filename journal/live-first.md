@@ -40,7 +40,7 @@ which takes five times its age to clear at this rate. The time to live thus depe
 
 ## Results
 
-[Benchmarks](../docs/benchmarks.md#live-first) has the table. The uplink carried 1.051 to 1.056 times the payload, against 1.049 to 1.050 in order.
+[The record of that time](earlier-figures.md#live-first) has the table. The uplink carried 1.051 to 1.056 times the payload, against 1.049 to 1.050 in order.
 
 The cost falls on readers in order. The backlog gets only the spare rate, so its head ages until it meets the live log: 95 to 97 s late after an outage of 20 s, against 20 s.
 They are live again after 102 to 103 s instead of 94. The larger overhead explains about 2 s of that, and the rest was not traced.

@@ -12,7 +12,7 @@ The smallest cluster that compares with the earlier figures has 30 servers of 6 
 
 ## Answers
 
-[Benchmarks](../docs/benchmarks.md#regional-storm-on-separate-machines) has the twelve runs.
+[The record of that time](earlier-figures.md#regional-storm-on-separate-machines) has the twelve runs.
 
 1. The storm is faster than at e548b14 in each of three pairs. The large MTU hides most of the cost of a fetched tail, which the model shows.
 2. The slow server is about equal: one pair is better, and two are worse by 0.2 and 0.4 s.

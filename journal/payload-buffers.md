@@ -61,7 +61,7 @@ With 500 streams, the owner's RSS is 190 to 270 MiB until its third copies first
 
 ## Against release 3
 
-With [the tick](ticks.md), three pairs without a disk gave 0.75, 0.77 and 0.76 of release 3's CPU time. [The benchmarks](../docs/benchmarks.md#cpu) have the runs with
+With [the tick](ticks.md), three pairs without a disk gave 0.75, 0.77 and 0.76 of release 3's CPU time. [The record of that time](earlier-figures.md#cpu) has the runs with
 storage: 1.2 to 1.4 times the streams per core, which misses both the goal of 2 and the minimum of 1.6.
 
 With 500 streams, two of three runs had slow acks near second 13. In a longer run, third copies trailed by 200 MB at second 15, and acks were slow at second 22.

@@ -1,6 +1,6 @@
 # Earlier quick comparisons
 
-[The benchmarks](../docs/benchmarks.md#quick-comparison) have the latest one.
+[The record of that time](earlier-figures.md#quick-comparison) has the latest one.
 
 ## Before the load policy, against 0.3
 

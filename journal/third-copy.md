@@ -19,7 +19,7 @@ uploaded. One with a single copy is repaired at once.
 
 ## Measurements
 
-[docs/benchmarks.md](../docs/benchmarks.md#two-copies-until-the-upload) has the final runs. Other work kept
+[The record of that time](earlier-figures.md#two-copies-until-the-upload) has the final runs. Other work kept
 the load average at 100 to 300, on 32 threads.
 
 The first storm gave streams that lost their second copy 619 ms at the median and 763 at most. Silence

@@ -16,3 +16,7 @@ The remaining delay is the blocked TCP write itself. A `Receipt` lists every con
 
 A goroutine per connection that sends its latest status would remove it, and would replace both changes. That adds a wake-up per connection and status
 to every stream that has just moved, and its cost in a storm is not measured.
+
+`packets/two-modems.yaml` shows the same symptom without loss and with the default transport: the worst ack delay of its group `alternating` was 2.2 to 4.7 s in six runs on an idle machine,
+and 2.0 s in one run of 0.3. The late acks arrived as the failed modem returned. In a run with a delay of 2.2 s, a trace of the clients showed no chunk that the node lacked for over 450 ms, so only the acks waited. The blocked
+write itself was not traced there. Four streams with `transport: quic` had at most 435 ms, in one run.

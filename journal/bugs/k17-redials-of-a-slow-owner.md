@@ -45,7 +45,7 @@ On 20 cores, beside other jobs, ac7d09a collapsed in three of three runs, alread
 | Lease rounds are retransmitted, time out and are retried once queues exceed 1 s | With only the first fix: 950,000 retransmissions, 188,000 timeouts, and no recovery at all | The delay of the peers' pongs extends the timeouts between nodes (`Env.ReplyMargin`). |
 | A new session repeats its Prepare every 200 ms to keep its precedence | From the code; not measured alone | It does so only if an earlier session can reconnect. |
 
-**Result:** every run on 20 cores recovers, but **the 2 s and "no worse than 42c205a" are missed** ([current figures](../../docs/benchmarks.md#recovery-from-overload),
+**Result:** every run on 20 cores recovers, but **the 2 s and "no worse than 42c205a" are missed** ([the record of that time](../earlier-figures.md#recovery-from-overload),
 [all runs](#runs-on-20-cores)). Beside other jobs, and before the third fix, runs recovered with a p99 of 12 s or more.
 
 **Rejected:** no standby connections (still collapsed); no admission control (2.3 s in one run); batches three times as long

@@ -16,7 +16,7 @@ at a time. A period with late commits is no measurement. Only the window was mea
 **Rejected,** in five runs each without a clear gain: one connection per link, fewer connections after loss, later resends, no moves of sessions, a higher
 priority for backlogs, a larger share, and a smaller live window.
 
-**Result:** see the [figures](../../docs/benchmarks.md#recovery-from-overload). In about half of the runs more than 1 s of each stream is left 30 s after the cut.
+**Result:** see the [figures](../earlier-figures.md#recovery-from-overload). In about half of the runs more than 1 s of each stream is left 30 s after the cut.
 Links without BBR get no window, and were not measured again.
 
 **Tests:** `TestBackloggedLinksStopOverflowingTheirBottleneck`, `TestLateCommitsLowerNoBitrate`, `TestSilentBulkLinkTakesOneTransferAtATime`.
