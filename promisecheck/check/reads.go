@@ -160,7 +160,7 @@ func (s *stream) checkClip(r read) {
 }
 
 // mayLackAnchor reports a session of an upgrade whose first connection ended before its owner stored the time of its first chunk.
-// Chunks carry no time of their own until the upgrade ends, so the next owner may date them up to 5 s early.
+// Chunks carry no time of their own until the upgrade ends, so the times of that connection's chunks are estimates.
 func (s *stream) mayLackAnchor(writer *session) bool {
 	const anchorDelay = time.Second
 	startedAt := writer.Chunks[0].CreatedAt

@@ -31,7 +31,7 @@ func (t *anchorTracker) inheritAnchors(next *record.Record, end protocol.Offset,
 	if end == next.SealedEnd {
 		next.Anchors = nil
 	}
-	return record.ChunkTime{Time: mediaEnd}
+	return record.ChunkTime{Time: mediaEnd, Timestamp: unknownTimestamp}
 }
 
 // findPreviousMediaEnd returns the time at which the log of next, which has the anchor last, reached end.

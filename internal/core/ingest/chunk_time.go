@@ -10,6 +10,9 @@ import (
 // timestamps, so that a short stall leaves no gap in the dates of a playlist, on which players fail.
 const maxTimeLagMilliseconds = 5000
 
+// unknownTimestamp stands for that of a previous chunk that has neither a time nor an anchor.
+const unknownTimestamp = -1
+
 // chunkTimes is the state with which an Owner dates the chunks of one epoch. Times are Unix milliseconds.
 type chunkTimes struct {
 	// previous is that of the log's last chunk, even if that is stored without a time.
@@ -23,7 +26,7 @@ type chunkTimes struct {
 // computeChunkTime implements T1 for a chunk that was received at about receivedAt, and at latest at the latest.
 func computeChunkTime(previous record.ChunkTime, header protocol.ChunkHeader, receivedAt, latest int64) int64 {
 	chunkTime := previous.Time + header.Timestamp.Milliseconds() - previous.Timestamp.Milliseconds()
-	continuesTimeline := header.Timestamp != 0 && header.Flags&protocol.FlagDiscontinuity == 0
+	continuesTimeline := header.Timestamp != 0 && previous.Timestamp != unknownTimestamp && header.Flags&protocol.FlagDiscontinuity == 0
 	if !continuesTimeline || chunkTime < receivedAt-maxTimeLagMilliseconds { // T1: at most 5 s before the receipt
 		chunkTime = receivedAt
 	}

@@ -3,6 +3,7 @@ package read_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,6 +121,36 @@ func TestBacklogAfterTheUpgradeIsNotDatedBeforeAnAnchoredSession(t *testing.T) {
 	require.InDelta(t, r.chunks[r.sessionIndex-1].recordedAt.UnixMilli(), r.readTimes()[r.sessionIndex], 1)
 	r.chunks = r.chunks[:r.sessionIndex]
 	r.requireTimes(0, 1)
+}
+
+// The owner of the second session fails before it has recorded an anchor, and the first one's owner never recorded its end.
+func TestSessionThatLostItsAnchorIsNotDatedBeforeThePreviousOne(t *testing.T) {
+	r := startRecorder(startRelease3Cluster(t))
+	r.recordFor(4*time.Second, 1)
+	r.publisher.stopGenerating()
+	r.GetNode("a/1").Crash()
+	r.beginSession()
+	r.timestamp = chunkInterval
+	r.connectTo("b/1")
+	r.addChunk(r.getTime())
+	r.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.From.Node == "b/1" && strings.HasPrefix(fmt.Sprintf("%T", packet.Message), "*lease.") {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	r.sendChunks(1)
+	r.publisher.stopGenerating()
+	r.GetNode("b/1").Crash()
+	r.GetNode("a/1").Start()
+	r.connectTo("e/1")
+	r.recordFor(3*time.Second, 10)
+	r.publisher.endStream()
+	for index, chunk := range r.chunks {
+		if index < r.sessionIndex-1 || index > r.sessionIndex+5 { // The time of the chunk without an anchor is an estimate.
+			require.InDelta(t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1)
+		}
+	}
 }
 
 func TestSegmentsWithoutAnchorsCountBackFromTheirSeal(t *testing.T) {

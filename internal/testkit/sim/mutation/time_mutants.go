@@ -12,6 +12,11 @@ var timeMutants = []Mutant{
 		Replacement: "receivedAt { // T1",
 	},
 	{
+		Name: "T1 no timeline continues without an anchor", File: "core/ingest/chunk_time.go", Test: "core/read.TestSessionThatLostItsAnchorIsNotDatedBeforeThePreviousOne",
+		Original:    "previous.Timestamp != unknownTimestamp &&",
+		Replacement: "",
+	},
+	{
 		Name: "T1 never after the receipt", File: "core/ingest/chunk_time.go", Test: "core/read.TestUploadIsDatedAtItsReceiptAndPrecedesTheNextSession", SeedCount: 50,
 		Original:    "min(chunkTime, latest)",
 		Replacement: "min(chunkTime, latest+60_000)",
