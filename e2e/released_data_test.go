@@ -80,7 +80,7 @@ func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 func TestDataOfLaterReleasesOpensWhole(t *testing.T) {
 	t.Parallel()
 	testenv.RequireProgram(t, "tar")
-	for _, commit := range []string{"39bfb1f", "3028b0d"} {
+	for _, commit := range []string{"39bfb1f", "3028b0d", "21b13ca5"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()

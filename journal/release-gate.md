@@ -32,3 +32,23 @@ its uplink limit applied per connection, so the pool delivered 1 MB in 5 s inste
 
 **Checked** on real processes: three rolling upgrades from 3028b0d under load and faults (3, 5 and 8 nodes, no violation), the offline
 upgrade from each release, and each release's refusal by name, before and after the raise.
+
+## Release 5: no mixed cluster with release 3
+
+**Problem.** Three open bugs existed only in a cluster that mixed 0.3 and 0.4: a `declare-lost` through a node of 0.3 could destroy a last copy, an end that such a node
+served discarded direct input (K1063), and a short first connection lost its anchor (K1302). The code for that mix was deleted: the writer of anchors, eleven tests
+of the release, two ignored messages, and three exemptions of the promise check, which now holds an upgrade to the same rules as any other run.
+
+**How to refuse a rolling upgrade from a minimum below 4.**
+
+| Option | Result |
+|---|---|
+| Refuse a store of format 1 at the start, unless a marker adopts it | Rejected: the upgrade with all nodes stopped would need a new step, and so would a node with an empty disk or a backup. |
+| Exit on meeting a node of 0.3 | Rejected: one forgotten node would stop every upgraded one. |
+| Raise the minimum to 4 on hearing a second site of release 5 | Rejected: it breaks U1, from which follows that a store of 0.1 or 0.2 is foreign once the minimum is 4. |
+| Write timed chunks at once | Rejected: the store keeps format 1, so 0.3 would open it after a rollback and take those chunks for damage. |
+| Start, but fail `/readyz` and take no session below the minimum 4 (U4) | Chosen. The runbook and the playbook stop at the first site, and its stores are unchanged in format. |
+
+**Cost.** An upgrade with all nodes stopped takes no session until every node has started or is declared lost. Reads work meanwhile.
+
+**Tests.** `TestClusterBelowRelease4TakesNoSession`, with a mutant. The tests of the readers of anchors wrote their data with the deleted writer; they now convert a recorded stream to that format.

@@ -79,7 +79,7 @@ type ClusterStatus struct {
 	// Node is the answering node.
 	Node       string `json:"node"`
 	MapVersion uint64 `json:"map_version"`
-	// MinRelease is the oldest release that the cluster accepts a node of. Release 3 omits it.
+	// MinRelease is the release that every node has reached. The cluster refuses a node of an earlier one.
 	MinRelease int `json:"min_release,omitempty"`
 	// IsReady reports that the answering node is caught up and can reach a quorum.
 	IsReady bool `json:"ready"`

@@ -22,8 +22,6 @@ type evidenceNode struct {
 	isUnconfirmed bool
 	// hasLostDisk and hasDamagedCopy are losses that the node has detected.
 	hasLostDisk, hasDamagedCopy bool
-	// runsRelease3 nodes let their peers confirm a disk, and report no damaged copy.
-	runsRelease3 bool
 }
 
 type evidenceState struct {
@@ -32,7 +30,7 @@ type evidenceState struct {
 }
 
 func (config *evidenceConfig) CreateInitialState() evidenceState {
-	return evidenceState{nodes: [...]evidenceNode{{}, {runsRelease3: true}, {runsRelease3: true}}}
+	return evidenceState{}
 }
 
 func (config *evidenceConfig) Canonicalize(state evidenceState) evidenceState { return state }
@@ -86,21 +84,14 @@ func (config *evidenceConfig) emitDiskSteps(state *evidenceState, current eviden
 	isAuditFinished := !state.isAcked || state.countCompleteCopies() >= 2 || config.Has(noAuditOfRecentSegments)
 	isAuditFinished = isAuditFinished && (!current.isCatchingUp || config.Has(noCatchUpBeforeAudit))
 	change(isAuditFinished, "the audit of node %d finishes", func(node *evidenceNode) { node.isUnconfirmed, node.hasLostDisk = false, false })
-	change(current.runsRelease3 || config.Has(peersConfirmDisk), "peers that missed the acks confirm the disk of node %d", func(node *evidenceNode) { node.isUnconfirmed = false })
-	change(current.runsRelease3, "node %d is upgraded", func(node *evidenceNode) {
-		node.runsRelease3, node.isUnconfirmed = false, node.isUnconfirmed || !config.Has(noAuditAfterUpgrade)
-	})
+	change(config.Has(peersConfirmDisk), "peers that missed the acks confirm the disk of node %d", func(node *evidenceNode) { node.isUnconfirmed = false })
 }
 
 func (config *evidenceConfig) reportsIntactDisk(node evidenceNode) bool {
-	switch {
-	case node.isSilent:
+	if node.isSilent {
 		return config.Has(noReportFromEveryNode)
-	case node.runsRelease3:
-		return config.Has(noReportRelease) && !node.isUnconfirmed && !node.hasLostDisk
-	default:
-		return !node.isUnconfirmed && !node.hasLostDisk && (!node.hasDamagedCopy || config.Has(noReportOfDamage))
 	}
+	return !node.isUnconfirmed && !node.hasLostDisk && (!node.hasDamagedCopy || config.Has(noReportOfDamage))
 }
 
 // countCompleteCopies is the result of a scan, which can ask only the nodes that reply.

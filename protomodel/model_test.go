@@ -89,8 +89,6 @@ func TestScenarios(t *testing.T) {
 		{specification: "D-evidence"},
 		{specification: "D-evidence:noReportFromEveryNode", expectedViolation: lostLastCopy},
 		{specification: "D-evidence:noReportOfDamage", expectedViolation: lostLastCopy},
-		{specification: "D-evidence:noReportRelease", expectedViolation: lostLastCopy},
-		{specification: "D-evidence:noAuditAfterUpgrade", expectedViolation: lostLastCopy},
 		{specification: "D-evidence:noAuditOfRecentSegments", expectedViolation: lostLastCopy},
 		{specification: "D-evidence:noCatchUpBeforeAudit", expectedViolation: "only the declared node has the record after a declaration without the flag"},
 		{specification: "D-evidence:peersConfirmDisk", expectedViolation: lostLastCopy},

@@ -88,8 +88,6 @@ var (
 	// Mutants of the evidence for a declaration.
 	noReportFromEveryNode   = defineOption("noReportFromEveryNode")
 	noReportOfDamage        = defineOption("noReportOfDamage")
-	noReportRelease         = defineOption("noReportRelease")
-	noAuditAfterUpgrade     = defineOption("noAuditAfterUpgrade")
 	noAuditOfRecentSegments = defineOption("noAuditOfRecentSegments")
 	noCatchUpBeforeAudit    = defineOption("noCatchUpBeforeAudit")
 	peersConfirmDisk        = defineOption("peersConfirmDisk")

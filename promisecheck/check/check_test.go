@@ -173,18 +173,6 @@ func TestOnlyARebootDuringAnOutageMayBlockAResume(t *testing.T) {
 	}
 }
 
-func TestOnlyAShortFirstConnectionExcusesAClipOfAnUpgrade(t *testing.T) {
-	for _, isShort := range []bool{false, true} {
-		f := newFixture()
-		corruptions["clip_matches_times"](f)
-		f.Faults = []history.Fault{{Interval: newInterval(20, 21), Kind: "upgrade", Nodes: []string{"ams/1"}}}
-		if isShort {
-			f.first.Acks = f.first.Acks[:1]
-		}
-		require.Equal(t, isShort, len(CheckHistory(f.History, true).Violations["clip_matches_times"]) == 0)
-	}
-}
-
 func TestRulesHaveNoUndocumentedException(t *testing.T) {
 	for name, test := range map[string]struct {
 		expectedRule string

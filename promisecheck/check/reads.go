@@ -134,7 +134,7 @@ func (s *stream) mayBeTrimmed(offset int64, at history.Time) bool {
 func (s *stream) checkClip(r read) {
 	const rounding = 5 * time.Millisecond
 	writer := s.findLatestWriter(r.EndTime)
-	if writer == nil || len(writer.Chunks) == 0 || s.committed.getTime(writer.startOffset+1) == never || s.mayLackAnchor(writer) {
+	if writer == nil || len(writer.Chunks) == 0 || s.committed.getTime(writer.startOffset+1) == never {
 		return
 	}
 	maxDelay := s.computeMaxDelay(writer) + rounding
@@ -157,16 +157,6 @@ func (s *stream) checkClip(r read) {
 	first, _ := writer.findChunk(r.Offset)
 	s.expect("clip_matches_times", first.IsKeyframe && minStart <= r.Offset && r.Offset <= maxStart && minEnd <= r.GetEndOffset() && r.GetEndOffset() <= maxEnd,
 		"%v for times %v to %v, expected offset %d to %d and end_offset %d to %d", r, r.StartTime, r.EndTime, minStart, maxStart, minEnd, maxEnd)
-}
-
-// mayLackAnchor reports a session of an upgrade whose first connection ended before its owner stored the time of its first chunk.
-// Chunks carry no time of their own until the upgrade ends, so the times of that connection's chunks are estimates.
-func (s *stream) mayLackAnchor(writer *session) bool {
-	const anchorDelay = time.Second
-	startedAt := writer.Chunks[0].CreatedAt
-	return startedAt < s.findUpgradeEnd() && !slices.ContainsFunc(s.resumes, func(a attempt) bool {
-		return a.session == writer && a.ResumeOffset == writer.startOffset && a.getHighestAck() >= writer.getProducedOffset(startedAt+anchorDelay)
-	})
 }
 
 // computeMaxDelay bounds how much later than their creation the chunks of writer are dated. Its first chunk has

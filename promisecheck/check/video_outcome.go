@@ -12,7 +12,7 @@ import (
 func (v *video) checkOutcome(o output) {
 	switch {
 	case o.Code != "":
-		v.expect("output_error_has_cause", slices.Contains(retryableCodes, o.Code) || v.mayRunOldRelease(o) || v.hasFinalCause(o), "%v", o)
+		v.expect("output_error_has_cause", slices.Contains(retryableCodes, o.Code) || v.hasFinalCause(o), "%v", o)
 	case !o.IsComplete:
 	case o.Kind == history.MP4:
 		v.checkFileRange(o)
@@ -26,13 +26,6 @@ func (v *video) getInputEnd() history.Time { return v.Video.Sessions[len(v.Video
 func (v *video) hasLastPicture(o output) bool {
 	last := v.getLastPicture()
 	return slices.ContainsFunc(o.Frames, func(frame history.Frame) bool { return frame.FrameID == last })
-}
-
-// mayRunOldRelease reports whether a node of o had not been upgraded at its start.
-func (v *video) mayRunOldRelease(o output) bool {
-	return slices.ContainsFunc(v.record.Faults, func(fault history.Fault) bool {
-		return fault.Kind == "upgrade" && fault.End > o.Start && slices.Contains(o.Nodes, fault.Nodes[0])
-	})
 }
 
 func (v *video) hasFinalCause(o output) bool {

@@ -16,15 +16,13 @@ const (
 	returnLimit = 3 * time.Second
 	// liveDelay is the delay below which a reader counts as back: 1 s above the usual one.
 	liveDelay = 1500 * time.Millisecond
-	// releaseGateDelay follows the last upgrade, until every node grants live first.
-	releaseGateDelay = 5 * time.Second
 )
 
 func (v *video) isNormalForOutput(o output, interval history.Interval) bool {
 	if len(o.Nodes) == 0 {
 		return v.isNormalOperation("", interval)
 	}
-	return !v.mayRunOldRelease(o) && !slices.ContainsFunc(o.Nodes, func(node string) bool { return !v.isNormalOperation(node, interval) })
+	return !slices.ContainsFunc(o.Nodes, func(node string) bool { return !v.isNormalOperation(node, interval) })
 }
 
 // checkClose checks that a healthy node serves an SRT or RTMP reader of an open broadcast until its last picture.
@@ -39,22 +37,10 @@ func (v *video) checkClose(o output) {
 	}
 }
 
-// findUpgradeEnd returns the time from which the cluster has the new release, or 0 in a run without an upgrade.
-func (s *stream) findUpgradeEnd() (upgradedAt history.Time) {
-	for _, fault := range s.record.Faults {
-		if fault.Kind == "upgrade" {
-			upgradedAt = max(upgradedAt, fault.End+releaseGateDelay)
-		}
-	}
-	return upgradedAt
-}
-
 // isLiveReader reports whether o follows the live log of a live-first stream.
 func (v *video) isLiveReader(o output) bool {
-	upgradedAt := v.findUpgradeEnd()
-	index := slices.IndexFunc(v.Video.Sessions, func(session *history.VideoSession) bool { return session.Start >= upgradedAt })
-	startsInTime := o.Start > v.findFirstArrival(index) || upgradedAt == 0 && (o.Kind == history.Forward || o.Kind == history.LiveRead)
-	return o.canSkip() && index >= 0 && startsInTime
+	startsInTime := o.Start > v.findFirstArrival(0) || o.Kind == history.Forward || o.Kind == history.LiveRead
+	return o.canSkip() && len(v.Video.Sessions) > 0 && startsInTime
 }
 
 // checkDelay checks the age of a reader's newest picture. Besides the 3 s of a read, a publisher may need 2 s to leave a site that is down.

@@ -24,7 +24,7 @@ func (a *actor) runAgents(ctx context.Context, streamIndex int) {
 func (a *actor) runAgent(ctx context.Context, executable string) {
 	run := &history.AgentRun{ContentSeed: a.random.Uint64() >> 16, Interval: history.Interval{Start: a.History.Now()}}
 	arguments := []string{executable, "publish", a.stream.Name}
-	if executable == a.AgentExecutables[0] && run.ContentSeed%2 == 0 { // An older agent lacks the flag.
+	if run.ContentSeed%2 == 0 {
 		arguments = append(arguments, "--transport", "quic")
 	}
 	if a.drawChance(2) {

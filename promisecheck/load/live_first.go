@@ -119,7 +119,7 @@ func (a *attempt) recordLiveRanges(reported []history.LiveRange) {
 func (a *actor) followLive(ctx context.Context) {
 	for a.sleepUpTo(ctx, time.Second) {
 		read, header, options := &history.Read{Follows: true}, http.Header{"Baton-Live-Epoch": {"0"}}, "follow=true"
-		if len(a.AgentExecutables) == 1 && a.drawChance(2) { // The previous release refuses the parameter.
+		if a.drawChance(2) {
 			options += "&live=true"
 		}
 		for query := options + "&start=keyframe"; ctx.Err() == nil && !read.IsComplete && (read.Code == "" || read.Retryable); {

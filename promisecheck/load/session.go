@@ -29,7 +29,7 @@ type session struct {
 	subprotocols []string
 	standby      *standby
 	attempts     sync.WaitGroup
-	// dialCount makes every second connection of version 2 a QUIC one, which a node of release 3 refuses.
+	// dialCount makes every second connection of version 2 a QUIC one.
 	dialCount atomic.Int64
 
 	// mutex guards the fields below, which attempts share.

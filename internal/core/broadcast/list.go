@@ -133,9 +133,6 @@ func (s *Service) confirmCandidates(query Query, entries []localindex.BroadcastE
 	var startsByStream env.OrderedMap[string, []protocol.Offset]
 	isCandidate := map[localindex.Position]bool{}
 	for _, entry := range entries {
-		if !query.matchesStream(entry.Stream) { // An acceptor of release 3 ignores Search.
-			continue
-		}
 		starts, _ := startsByStream.Get(entry.Stream)
 		startsByStream.Set(entry.Stream, append(starts, entry.Start))
 		isCandidate[entry.Position] = true

@@ -61,7 +61,7 @@ func (m *Monitor) handleProbe(_ env.Sender, request *Probe, respond func(*Reply)
 	if answerProbe, found := m.sessions[request.Session]; found {
 		reply = answerProbe(request)
 	}
-	reply.KeepsInput, reply.CanDisconnect = reply.HasSession, reply.HasSession
+	reply.CanDisconnect = reply.HasSession
 	respond(&reply)
 }
 
@@ -100,15 +100,13 @@ func (m *Monitor) WatchPublisher(latest record.Record, limits Limits, done func(
 }
 
 // DisconnectPublisher makes the session of latest stop reading, and waits until it has committed its input.
-// state is the result of WatchPublisher, and canWait is as in its Limits.
-func (m *Monitor) DisconnectPublisher(latest record.Record, state PublisherState, canWait bool, reason protocol.Code, done func(error)) {
+// canWait is as in Limits.
+func (m *Monitor) DisconnectPublisher(latest record.Record, canWait bool, reason protocol.Code, done func(error)) {
 	node, deadline := latest.FindInputNode(), m.env.Now()+DisconnectTimeout
 	m.repeatProbe(node, Probe{Session: latest.Session, CanWait: canWait, DisconnectReason: reason}, probeTimeout, func(reply *Reply) (isDone bool) {
 		switch {
 		case reply == nil && !canWait, reply != nil && (!reply.HasSession || reply.IsComplete):
 			done(nil)
-		case reply != nil && !reply.CanDisconnect && (state != PublisherBacklogged || !canWait):
-			done(nil) // Only a fence disconnects the encoder of release 3.
 		case m.env.Now() < deadline:
 			return false
 		default:

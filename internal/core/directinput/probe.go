@@ -33,9 +33,7 @@ type Reply struct {
 	Host []byte `cbor:"7,keyasint,omitempty"`
 	// HasEncoderClosed is set if the node has all the input of the connection.
 	HasEncoderClosed bool `cbor:"8,keyasint,omitempty"`
-	// KeepsInput accompanies HasSession. Without it, an end on a node of release 3 fences stalled input.
-	KeepsInput bool `cbor:"9,keyasint,omitempty"`
-	// CanDisconnect accompanies HasSession, except in release 3, which ignores Probe.DisconnectReason and omits the later fields.
+	// CanDisconnect accompanies HasSession. Without it, an end on a node of release 4 fences stalled input. Key 9 is retired.
 	CanDisconnect bool            `cbor:"10,keyasint,omitempty"`
 	Committed     protocol.Offset `cbor:"11,keyasint,omitempty"`
 	// IsComplete is set once the session has committed all its input, and will get no more.

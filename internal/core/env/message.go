@@ -111,7 +111,7 @@ type Envelope struct {
 	RequestID uint64
 	IsReply   bool
 	Message   Message
-	// SenderRelease is 0 if the network does not know it.
+	// SenderRelease is the release that the connection has negotiated.
 	SenderRelease topology.Release
 }
 

@@ -69,7 +69,6 @@ type Controller struct {
 // NewController uses registers only to time a sync.
 func NewController(environment *env.Env, registers env.RegisterStore, options Options) *Controller {
 	exportMetrics(environment.Metrics)
-	env.Handle(environment.Router, func(env.Sender, *queueReport) {})
 	return &Controller{
 		env: environment, options: options, linksByKey: map[linkKey]*Link{}, disk: diskMonitor{env: environment, registers: registers},
 		GetRoundTrip: func(topology.NodeID) time.Duration { return 0 }, OnTick: func() {}, CanMoveSessions: func() bool { return false },

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -19,8 +18,6 @@ type chunkTimes struct {
 	previous record.ChunkTime
 	// first is the stored time of the epoch's first chunk.
 	first int64
-	// isStored is set once the log has a chunk with a time. That shows release 4 to a node whose map is behind.
-	isStored bool
 }
 
 // computeChunkTime implements T1 for a chunk that was received at about receivedAt, and at latest at the latest.
@@ -40,14 +37,14 @@ func (o *Owner) startTimes(next *record.Record, end protocol.Offset) {
 	if end > next.SealedEnd {
 		last = o.takeover.recovered.Times.Last // T2: a tail follows it
 	}
-	o.times, o.anchors = chunkTimes{previous: last, isStored: last.Time != 0}, anchorTracker{}
-	if !o.times.isStored {
-		o.times.previous = o.anchors.inheritAnchors(next, end, o.service.getUnixMilliseconds())
+	if last.Time == 0 {
+		last = inheritAnchors(next, end, o.service.getUnixMilliseconds())
 	}
+	o.times = chunkTimes{previous: last}
 	o.receipts.helloOffset = max(o.hello.AckedOffset, next.SessionStart)
 }
 
-// assignTime returns the time to store for the log's next chunk, or 0 before release 4. header has the
+// assignTime returns the time to store for the log's next chunk. header has the
 // encoder's write clock, and as its Time the latest at which it can have been received.
 func (o *Owner) assignTime(header protocol.ChunkHeader) int64 {
 	t, latest := &o.times, header.Time
@@ -55,14 +52,6 @@ func (o *Owner) assignTime(header protocol.ChunkHeader) int64 {
 	header.Time = computeChunkTime(t.previous, header, latest-backlog, latest)
 	o.receipts.limitBacklog(latest - header.Time)
 	t.previous = record.GetChunkTime(header)
-	if !t.isStored && !o.service.env.HasMinRelease(topology.Release4) { // T3: release 3 rejects a time
-		o.anchors.observeChunk(header)
-		return 0
-	}
-	if !t.isStored {
-		t.isStored = true
-		o.anchors.endAnchors()
-	}
 	if header.Offset == o.resumeOffset {
 		t.first = header.Time
 	}

@@ -37,7 +37,7 @@ func (e *endAttempt) handleSnapshot(snapshot lease.Snapshot) {
 		e.session = latest.Session
 		e.DirectInputs.WatchPublisher(latest, directinput.EndLimits, e.handlePublisherState)
 	default:
-		e.DirectInputs.DisconnectPublisher(latest, e.publisher, true, protocol.CodeStreamEnded, func(err error) {
+		e.DirectInputs.DisconnectPublisher(latest, true, protocol.CodeStreamEnded, func(err error) {
 			e.handlePublisherState(directinput.PublisherClosed, err)
 		})
 	}

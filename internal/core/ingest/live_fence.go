@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -102,7 +101,7 @@ func (o *Owner) completeLiveRecord(next *record.Record, end protocol.Offset) {
 		return
 	}
 	_, isOpen := next.GetOpenLiveLog()
-	if o.hello.IsLiveFirst && !isOpen && !next.Ended && o.service.env.HasMinRelease(topology.Release4) {
+	if o.hello.IsLiveFirst && !isOpen && !next.Ended {
 		next.AddLiveLog()
 	}
 }

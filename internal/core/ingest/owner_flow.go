@@ -32,7 +32,7 @@ type lateness struct {
 func (o *Owner) admitSession() error {
 	s, state := o.service, &o.hello.State
 	isResuming := state.AdmittedAt != 0
-	err := s.flow.CheckAdmission(isResuming)
+	err := cmp.Or(s.peers.CheckMinRelease(), s.flow.CheckAdmission(isResuming))
 	if err != nil {
 		return err
 	}

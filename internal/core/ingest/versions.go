@@ -125,7 +125,7 @@ func (o *Owner) proposeNextVersion() {
 		o.proposeSuspension()
 	case o.isRollDue:
 		o.rollSegment()
-	case len(o.connection.corrections) > 0 || o.confirmTrim != nil || o.needsHistoryVersion() || o.anchors.needsVersion(o.chosen.Anchors, o.acked) ||
+	case len(o.connection.corrections) > 0 || o.confirmTrim != nil || o.needsHistoryVersion() ||
 		len(sealed) >= compactionThreshold && sealed[len(sealed)-1].End <= o.movedThrough:
 		o.proposeVersion(o.buildNextRecord())
 	}
@@ -134,7 +134,6 @@ func (o *Owner) proposeNextVersion() {
 func (o *Owner) buildNextRecord() record.Record {
 	next := o.chosen
 	next.Revision.Version++
-	o.anchors.moveAnchors(&next, o.writer.GetCommitted())
 	next.DropSealedThrough(o.movedThrough)
 	next.DropMovedHistory(o.movedHistory)
 	next.Trim(o.trimOffset)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// The store formats are versions of the keys and values that this package stores. Releases 1 to 3 refuse the second.
-	release3StoreFormat, release4StoreFormat = 1, 2
+	// The store formats are versions of the keys and values that this package stores. A release refuses those of later ones.
+	release3StoreFormat, release4StoreFormat, release5StoreFormat = 1, 2, 3
 	// gossipInterval is the period of the exchange with one random node that repairs a lost broadcast.
 	gossipInterval = 2 * time.Second
 )
@@ -69,8 +69,8 @@ func (s *Service) loadMap() error {
 	case stored.Format == 0:
 		stored.Chosen, stored.IsUnregistered, s.mayBeFirstBoot = configured, true, true
 		stored.MinRelease = configured.MinRelease
-	case stored.Format > release4StoreFormat:
-		return fmt.Errorf("register store has format=%d, expected at most %d: a later release wrote it", stored.Format, release4StoreFormat)
+	case stored.Format > release5StoreFormat:
+		return fmt.Errorf("register store has format=%d, expected at most %d: a later release wrote it", stored.Format, release5StoreFormat)
 	case configured.ShardCount != stored.Chosen.ShardCount,
 		configured.Version == stored.Chosen.Version && !reflect.DeepEqual(configured.Shards, stored.Chosen.Shards):
 		return fmt.Errorf("configured cluster map with version=%d assigns shards differently from the stored one; change nodes with `baton cluster`", configured.Version)

@@ -25,8 +25,12 @@ func (s *Service) mergeMinRelease(release topology.Release, onRaised func()) {
 
 // getStoreFormat returns a format that every release below l.MinRelease refuses.
 func (l localState) getStoreFormat() int {
-	if l.MinRelease >= topology.Release4 {
+	switch {
+	case l.MinRelease >= topology.Release5:
+		return release5StoreFormat
+	case l.MinRelease == topology.Release4:
 		return release4StoreFormat
+	default:
+		return release3StoreFormat
 	}
-	return release3StoreFormat
 }

@@ -26,16 +26,18 @@ func TestMinReleaseAppliesOnceItIsSyncedAndOutlastsLaterMaps(t *testing.T) {
 	}
 	require.Equal(t, 1, readFormat(), "release 3 opens only format 1")
 
-	node.Run(func() { c.services[nodeA].RaiseMinRelease(topology.Release4) })
-	require.True(t, c.RunUntil(time.Second, func() bool { return node.Env.HasMinRelease(topology.Release4) }))
-	node.Crash()
-	node.Start()
-	require.True(t, node.Env.HasMinRelease(topology.Release4))
-	require.Equal(t, 2, readFormat())
+	for index, release := range []topology.Release{topology.Release4, topology.Release5} {
+		node.Run(func() { c.services[nodeA].RaiseMinRelease(release) })
+		require.True(t, c.RunUntil(time.Second, func() bool { return node.Env.HasMinRelease(release) }))
+		node.Crash()
+		node.Start()
+		require.True(t, node.Env.HasMinRelease(release))
+		require.Equal(t, 2+index, readFormat())
+	}
 
-	next := node.InitialMap.WithMinRelease(0) // As release 3 would propose it.
+	next := node.InitialMap.WithMinRelease(0)
 	next.Version++
 	node.Run(func() { c.services[nodeA].PublishMap(next) })
 	require.Equal(t, next.Version, node.Env.Topology.Map().Version)
-	require.True(t, node.Env.HasMinRelease(topology.Release4))
+	require.True(t, node.Env.HasMinRelease(topology.Release5))
 }

@@ -3,82 +3,95 @@ package read_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
-	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
 )
 
-// startRelease3Cluster returns a cluster whose node c/1 keeps the map's MinRelease at 3.
-func startRelease3Cluster(t *testing.T) *cluster {
-	t.Parallel()
-	c := &cluster{t: t, engines: map[topology.NodeID]*engine.Engine{}}
-	c.World = world.NewStopped(world.Config{Seed: 1, Map: world.NewMap(5, 1, 2).WithMinRelease(topology.Release3), EncodeMessages: true, OnStart: func(node *world.Node) {
-		started, err := engine.New(node.Env, node.Chunks, node.Registers, engine.DefaultOptions())
-		require.NoError(t, err)
-		c.engines[node.ID] = started
-	}})
-	c.Network.Latency, c.GetNode("c/1").Release = maxLatency, topology.Release3
-	for _, node := range c.Nodes {
+// computeAnchors returns the anchors that release 3 recorded for the chunks from start to end: one for the first,
+// and without timestamps also one for the last.
+func (r *recorder) computeAnchors(start, end protocol.Offset) (anchors []record.Anchor) {
+	chunks := []recordedChunk{r.chunks[start/chunkBytes]}
+	if r.isRaw {
+		chunks = append(chunks, r.chunks[end/chunkBytes-1])
+	}
+	for _, chunk := range chunks {
+		anchors = append(anchors, record.Anchor{Offset: chunk.Offset, Timestamp: chunk.Timestamp, Time: chunk.recordedAt.UnixMilli()})
+	}
+	return anchors
+}
+
+// removeChunkTimes leaves the stream as release 3 stored it, or without anchors as release 1 did. It restarts every node.
+func (r *recorder) removeChunkTimes(hasAnchors bool) {
+	convertDescriptor := func(descriptor record.Descriptor) record.Descriptor {
+		descriptor.Preceding = record.ChunkTime{}
+		if hasAnchors && descriptor.End != 0 {
+			descriptor.Anchors = r.computeAnchors(descriptor.Start, descriptor.End)
+		}
+		return descriptor
+	}
+	sealed, err := awaitResult(r.cluster, "a/1", func(e *engine.Engine, done func([]record.Descriptor, error)) {
+		e.Lease.ListDescriptors(streamName, 0, 10, done)
+	})
+	require.NoError(r.t, err)
+	for _, descriptor := range sealed {
+		descriptor.Version++
+		_, err := awaitResult(r.cluster, "a/1", func(e *engine.Engine, done func(bool, error)) {
+			e.Lease.SwapDescriptor(streamName, convertDescriptor(descriptor), func(err error) { done(true, err) })
+		})
+		require.NoError(r.t, err)
+	}
+	next := r.resolveSnapshot("a/1").Record
+	next.Revision.Version++
+	next.SealedLast, next.Sealed = record.ChunkTime{}, slices.Clone(next.Sealed)
+	for index, descriptor := range next.Sealed {
+		next.Sealed[index] = convertDescriptor(descriptor)
+	}
+	if next.Open != nil {
+		next.Open = new(convertDescriptor(*next.Open))
+	}
+	switch {
+	case !hasAnchors:
+	case next.Open != nil:
+		next.Anchors = r.computeAnchors(next.Open.Start, r.chunks[len(r.chunks)-1].End())
+	default:
+		next.MediaEndTime = r.chunks[len(r.chunks)-1].recordedAt.UnixMilli()
+	}
+	vote, _ := awaitResult(r.cluster, "a/1", func(e *engine.Engine, done func(lease.Vote, error)) {
+		e.Lease.Accept(streamName, next, func(vote lease.Vote) { done(vote, nil) })
+	})
+	require.Equal(r.t, lease.Granted, vote.Outcome)
+	for _, node := range r.Nodes {
+		node.Crash()
+		node.Disk.ClearChunkTimes()
+	}
+	for _, node := range r.Nodes {
 		node.Start()
 	}
-	c.RunFor(5 * time.Second)
-	return c
-}
-
-func (c *cluster) upgradeLastNode() {
-	c.GetNode("c/1").Release = topology.Release4
-	c.GetNode("c/1").Restart()
-}
-
-func TestOwnersWriteOnlyAnchorsBeforeRelease4(t *testing.T) {
-	r := startRecorder(startRelease3Cluster(t))
-	r.timestamp = time.Second
-	r.recordFor(5*time.Second, 1)
-	r.recordFor(20*time.Second, 0)
-	r.connectTo("b/1")
-	r.sleepFor(20 * time.Second)
-	r.recordFor(5*time.Second, 10)
-	r.publisher.endStream()
-	r.beginSession()
-	r.connectTo("a/1")
-	r.recordFor(5*time.Second, 1)
-	r.publisher.endStream()
-	require.Equal(t, make([]int64, len(r.chunks)), r.readTimes())
-	anchors := map[record.Anchor]bool{}
-	for _, source := range r.listSegments() {
-		require.Zero(t, source.Segment.Preceding)
-		for _, anchor := range source.Segment.Anchors {
-			anchors[anchor] = true
-		}
-	}
-	require.Len(t, anchors, 3, "one for each session, and one after the sleep")
-	r.requireTimes(0, 1)
+	r.RunFor(5 * time.Second)
 }
 
 func TestLiveStreamChangesFromAnchorsToTimes(t *testing.T) {
 	for _, isRaw := range []bool{false, true} {
 		t.Run(fmt.Sprint("is_raw=", isRaw), func(t *testing.T) {
-			r := startRecorder(startRelease3Cluster(t))
+			r := startRecorder(startCluster(t, 1))
 			r.isRaw = isRaw
 			r.recordFor(8*time.Second, 1)
+			r.publisher.stopGenerating()
+			r.removeChunkTimes(true)
+			untimedCount := len(r.chunks)
 			r.connectTo("a/1")
-			r.recordFor(8*time.Second, 10)
-			r.upgradeLastNode()
 			r.recordFor(15*time.Second, 10)
 			times := r.readTimes()
-			untimedCount := slices.IndexFunc(times, func(stored int64) bool { return stored != 0 })
-			require.Greater(t, untimedCount, 160)
+			require.Equal(t, untimedCount, slices.IndexFunc(times, func(stored int64) bool { return stored != 0 }))
 			require.True(t, slices.IsSorted(times))
-			if !isRaw { // Only a seal records the anchors of chunks without timestamps.
-				r.requireTimes(0, 1)
-			}
+			r.requireTimes(0, 1)
 			r.connectTo("a/1")
 			r.recordFor(3*time.Second, 10)
 			r.publisher.endStream()
@@ -86,35 +99,17 @@ func TestLiveStreamChangesFromAnchorsToTimes(t *testing.T) {
 			for index := untimedCount - 5; index < untimedCount+5; index++ {
 				require.EqualValues(t, (index+1)*chunkBytes, r.findEnd(r.chunks[index].recordedAt.Add(chunkInterval/2), false).Offset)
 			}
-			r.requireTimes(untimedCount, 1)
+			r.requireTimes(0, 1)
 		})
 	}
 }
 
-func TestNodeThatMissedRelease4ContinuesTheTimesOfALog(t *testing.T) {
-	r := startRecorder(startRelease3Cluster(t))
-	r.Network.Filter = func(packet world.Packet) world.Action {
-		if packet.To == "b/1" && (fmt.Sprintf("%T", packet.Message) == "*lease.mapNotice" || packet.From.Node == "c/1") {
-			return world.Drop
-		}
-		return world.Deliver
-	}
-	r.upgradeLastNode()
-	r.recordFor(15*time.Second, 1)
-	r.connectTo("b/1")
-	r.recordFor(time.Second, 10)
-	require.False(t, r.GetNode("b/1").Env.HasMinRelease(topology.Release4))
-	times := r.readTimes()
-	require.True(t, slices.IsSorted(times))
-	require.InDelta(t, r.chunks[len(r.chunks)-1].recordedAt.UnixMilli(), times[len(times)-1], 1)
-}
-
 func TestBacklogAfterTheUpgradeIsNotDatedBeforeAnAnchoredSession(t *testing.T) {
-	r := startRecorder(startRelease3Cluster(t))
+	r := startRecorder(startCluster(t, 1))
 	r.recordFor(5*time.Second, 1)
 	r.publisher.endStream()
-	r.upgradeLastNode()
-	r.RunFor(15 * time.Second)
+	r.RunFor(90 * time.Second)
+	r.removeChunkTimes(true)
 	r.beginSession()
 	r.addChunk(r.getTime().Add(-time.Hour))
 	r.connectTo("b/1")
@@ -123,38 +118,19 @@ func TestBacklogAfterTheUpgradeIsNotDatedBeforeAnAnchoredSession(t *testing.T) {
 	r.requireTimes(0, 1)
 }
 
-// The owner of the second session fails before it has recorded an anchor, and the first one's owner never recorded its end.
-func TestSessionThatLostItsAnchorIsNotDatedBeforeThePreviousOne(t *testing.T) {
-	r := startRecorder(startRelease3Cluster(t))
+func TestSessionThatLostItsAnchorContinuesAtItsReceipt(t *testing.T) {
+	r := startRecorder(startCluster(t, 1))
 	r.recordFor(4*time.Second, 1)
 	r.publisher.stopGenerating()
-	r.GetNode("a/1").Crash()
-	r.beginSession()
-	r.timestamp = chunkInterval
+	r.removeChunkTimes(false)
+	untimedCount := len(r.chunks)
+	r.addChunk(r.getTime().Add(-time.Second))
 	r.connectTo("b/1")
-	r.addChunk(r.getTime())
-	r.Network.Filter = func(packet world.Packet) world.Action {
-		if packet.From.Node == "b/1" && strings.HasPrefix(fmt.Sprintf("%T", packet.Message), "*lease.") {
-			return world.Drop
-		}
-		return world.Deliver
-	}
-	r.sendChunks(1)
-	r.publisher.stopGenerating()
-	r.GetNode("b/1").Crash()
-	r.GetNode("a/1").Start()
-	r.connectTo("e/1")
-	r.recordFor(3*time.Second, 10)
-	r.publisher.endStream()
-	for index, chunk := range r.chunks {
-		if index < r.sessionIndex-1 || index > r.sessionIndex+5 { // The time of the chunk without an anchor is an estimate.
-			require.InDelta(t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1)
-		}
-	}
+	require.InDelta(t, r.chunks[untimedCount].recordedAt.UnixMilli(), r.readTimes()[untimedCount], 1)
 }
 
 func TestSegmentsWithoutAnchorsCountBackFromTheirSeal(t *testing.T) {
-	r := &recorder{cluster: startRelease3Cluster(t)}
+	r := &recorder{cluster: startCluster(t, 1)}
 	for range 4 {
 		r.beginSession()
 		r.connectTo("a/1")
@@ -162,20 +138,7 @@ func TestSegmentsWithoutAnchorsCountBackFromTheirSeal(t *testing.T) {
 		r.publisher.endStream()
 		r.RunFor(90 * time.Second)
 	}
-	sealed, err := awaitResult(r.cluster, "a/1", func(e *engine.Engine, done func([]record.Descriptor, error)) {
-		e.Lease.ListDescriptors(streamName, 0, 10, done)
-	})
-	require.NoError(t, err)
-	require.Len(t, sealed, 4)
-	for _, descriptor := range sealed {
-		descriptor.Anchors, descriptor.Version = nil, descriptor.Version+1
-		_, err := awaitResult(r.cluster, "a/1", func(e *engine.Engine, done func(bool, error)) {
-			e.Lease.SwapDescriptor(streamName, descriptor, func(err error) { done(true, err) })
-		})
-		require.NoError(t, err)
-	}
-	r.upgradeLastNode()
-	r.RunFor(15 * time.Second)
+	r.removeChunkTimes(false)
 	r.beginSession()
 	r.connectTo("b/1")
 	r.recordFor(10*time.Second, 1)

@@ -1,7 +1,6 @@
 package read
 
 import (
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -16,7 +15,7 @@ func (st *stream) subscribeEarly(from protocol.Offset) {
 		}
 		return
 	}
-	if st.follower != nil || st.isReadingHint || !st.env.HasMinRelease(topology.Release4) {
+	if st.follower != nil || st.isReadingHint {
 		return
 	}
 	if relay, found := st.findRelay(); found {

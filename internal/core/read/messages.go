@@ -14,16 +14,16 @@ import (
 // subscribe starts or renews the pushes of a stream to the sender.
 type subscribe struct {
 	Stream string `cbor:"1,keyasint"`
-	// Record is chosen and has an open segment. It saves a relay the quorum read. From topology.Release4 on it
+	// Record is chosen and has an open segment. It saves a relay the quorum read. It
 	// may be the zero value, while the sender is still reading it; only the owner then pushes.
 	Record record.Record `cbor:"2,keyasint"`
 	// From is the first offset of the open segment that the sender needs.
 	From       protocol.Offset `cbor:"3,keyasint,omitempty"`
 	IsForRelay bool            `cbor:"4,keyasint,omitempty"`
-	// IsBackup asks for chunks only once the receiver owns the stream. It needs topology.Release4.
+	// IsBackup asks for chunks only once the receiver owns the stream.
 	IsBackup bool `cbor:"5,keyasint,omitempty"`
 	// IsAnnouncement asks for no push, but makes a relay subscribe for a read that still waits for
-	// the record. It needs topology.Release4.
+	// the record.
 	IsAnnouncement bool `cbor:"6,keyasint,omitempty"`
 }
 
@@ -116,7 +116,7 @@ type committedOffsetRequest struct {
 type committedOffsetReply struct {
 	Committed protocol.Offset `cbor:"1,keyasint,omitempty"`
 	IsOwned   bool            `cbor:"2,keyasint,omitempty"`
-	// Release 3 uses the key 3.
+	// Key 3 is retired.
 }
 
 type listRequest ListQuery

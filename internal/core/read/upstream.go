@@ -205,7 +205,7 @@ func (u *upstream) replacePrevious(node topology.NodeID) {
 func (u *upstream) updateBackups() {
 	st, previous := u.stream, u.backups
 	u.backups = nil
-	if st.record.Open != nil && !u.source.isRelay && u.expectsHandoff() && st.env.HasMinRelease(topology.Release4) {
+	if st.record.Open != nil && !u.source.isRelay && u.expectsHandoff() {
 		u.backups = slices.DeleteFunc(st.service.sortReplicas(*st.record.Open), func(node topology.NodeID) bool {
 			return node == st.record.Owner || node == u.source.node
 		})

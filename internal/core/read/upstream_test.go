@@ -14,7 +14,6 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
-	"github.com/covey-live/baton/protocol"
 )
 
 // detectionTime is the least that a publisher needs to reach its standby after its owner has failed.
@@ -112,27 +111,4 @@ func TestFollowerKeepsItsSourceUntilABetterOneDelivers(t *testing.T) {
 func hasTrueField(packet world.Packet, name string) bool {
 	field := reflect.ValueOf(packet.Message).Elem().FieldByName(name)
 	return field.IsValid() && field.Bool()
-}
-
-func TestFollowersSendNothingNewBeforeRelease4(t *testing.T) {
-	c := startRelease3Cluster(t)
-	p := c.startPublisher("a/1", streamName)
-	node := c.findSiteWithoutReplica(p.state.Segment)[0]
-	c.Network.Filter = func(packet world.Packet) world.Action {
-		if fmt.Sprintf("%T", packet.Message) == "*read.subscribe" {
-			require.False(t, hasTrueField(packet, "IsBackup"))
-			require.False(t, reflect.ValueOf(packet.Message).Elem().FieldByName("Record").IsZero())
-		}
-		return world.Deliver
-	}
-	r := c.startFollowers(p, node)[0]
-	advice := c.adviseReader(node, func() protocol.Offset { return r.offset })
-	require.True(t, c.RunUntil(time.Second, func() bool { return advice.Standby != "" }))
-	require.Zero(t, advice.ReaderID)
-	c.GetNode("a/1").Crash()
-	c.RunFor(detectionTime)
-	p.connectTo(p.state.Segment.Replicas[1].Node)
-	c.RunFor(2 * time.Second)
-	p.stopGenerating()
-	require.LessOrEqual(t, c.getMaxLag(p, r), 600*time.Millisecond)
 }

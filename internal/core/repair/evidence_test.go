@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -149,20 +148,6 @@ func TestLossThatOnlyAScanFoundMakesADeclarationNeedTheFlag(t *testing.T) {
 	c.Nodes[0].Crash()
 	c.RunFor(30 * time.Second)
 	require.ErrorContains(t, c.attemptDeclaration(c.Nodes[0]), `acked data: 1 segments have no complete copy on any other node; see stream "news"`)
-}
-
-func TestReportOfRelease3IsNoEvidence(t *testing.T) {
-	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
-	c.publishTwoCopies()
-	c.Network.OnSend = func(packet world.Packet) {
-		if packet.From.Node == c.Nodes[2].ID && hasType(packet, "*membership.statusReply") {
-			reflect.ValueOf(packet.Message).Elem().FieldByName("Loss").Elem().FieldByName("Release").SetZero()
-		}
-	}
-	c.Nodes[0].Crash()
-	c.requireLastingRefusal(c.Nodes[1], c.Nodes[0], "[c/1] run release 3")
-	c.Network.OnSend = nil
-	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
 }
 
 func TestDiskThatRelease3ConfirmedIsAuditedAgain(t *testing.T) {

@@ -91,7 +91,7 @@ const (
 	transferFailed transferStatus = iota
 	transferPending
 	transferVerified
-	// transferStalled is a transferFailed for lack of a source, which added no chunk. Release 3 sends none.
+	// transferStalled is a transferFailed for lack of a source, which added no chunk.
 	transferStalled
 )
 

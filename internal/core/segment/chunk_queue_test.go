@@ -42,7 +42,8 @@ func TestReplicaRecyclesABufferOnlyWhenNothingRefersToIt(t *testing.T) {
 		node, replica, key := s.GetNode("b/1"), s.replicas["b/1"], record.SegmentKey{Stream: testStream, ID: s.descriptor.ID}
 		deliverAppend := func(message Append) {
 			message.Key, message.Boot = key, node.Env.Boot
-			node.Run(func() { node.Env.Router.Deliver(env.Sender{Node: "a/1"}, env.Envelope{Message: &message}) })
+			envelope := env.Envelope{Message: &message, SenderRelease: topology.CurrentRelease}
+			node.Run(func() { node.Env.Router.Deliver(env.Sender{Node: "a/1"}, envelope) })
 		}
 		chunk, hasReaders := newPooledChunk(0), false
 		replica.HasReaders = func(string) bool { return hasReaders }

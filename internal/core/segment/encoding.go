@@ -101,10 +101,7 @@ func (a *AppendAck) Decode(data []byte) error {
 	var status, hasReaders, holdMilliseconds, diskMilliseconds, receiverMilliseconds, deviceMilliseconds uint64
 	rest, err := decodePrefix(data, &a.Key, &status, (*uint64)(&a.Synced), &hasReaders)
 	if len(rest) > 0 {
-		rest, err = decodeUvarints(rest, &holdMilliseconds, &diskMilliseconds, &receiverMilliseconds)
-	}
-	if len(rest) > 0 { // Release 3 neither sends nor reads it.
-		_, err = decodeUvarints(rest, &deviceMilliseconds)
+		_, err = decodeUvarints(rest, &holdMilliseconds, &diskMilliseconds, &receiverMilliseconds, &deviceMilliseconds)
 	}
 	a.Feedback = flow.Feedback{
 		HoldTime:      time.Duration(holdMilliseconds) * time.Millisecond,

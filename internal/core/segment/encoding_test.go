@@ -33,12 +33,10 @@ func TestDecodeAppendVerifiesPayload(t *testing.T) {
 	require.Equal(t, protocol.CodeBadChecksum, protocol.GetCode(new(Append).Decode(encoded)))
 }
 
-func TestAppendAckHasADeviceDelayThatRelease3Omits(t *testing.T) {
+func TestAppendAckHasADeviceDelay(t *testing.T) {
 	ack := AppendAck{Synced: 10, Feedback: flow.Feedback{ReceiverDelay: time.Second, DeviceDelay: 50 * time.Millisecond}}
 	encoded := ack.AppendEncoding(nil)
 	var decoded AppendAck
 	require.NoError(t, decoded.Decode(encoded))
 	require.Equal(t, ack, decoded)
-	require.NoError(t, decoded.Decode(encoded[:len(encoded)-1]))
-	require.Equal(t, flow.Feedback{ReceiverDelay: time.Second}, decoded.Feedback)
 }

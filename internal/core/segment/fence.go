@@ -3,7 +3,6 @@ package segment
 import (
 	"math"
 
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -67,7 +66,7 @@ func (r *Replica) buildFenceReply(s *replicaSegment, request *Fence) *FenceReply
 	}
 	// What only the writer has was never acked, and is dropped once the third replica replies. On a congested
 	// link that is sooner than a rebuilt tail is durable. See journal/rebuilt-tails.md.
-	if s.writer == r.env.Self || !r.env.HasMinRelease(topology.Release4) {
+	if s.writer == r.env.Self {
 		return reply
 	}
 	if chunks := selectChunks(s.uncommitted, from, s.synced); len(chunks) <= maxInlineHeaderCount {

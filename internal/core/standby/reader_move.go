@@ -25,10 +25,8 @@ func (s *Service) OpenReaderSession(isFallingBehind func() bool, onAdvice func(A
 	session := s.OpenSession(nil, onAdvice)
 	session.isFallingBehind, session.load = isFallingBehind, flow.AssumedBitrate // The readers of a node thus spread over several standbys.
 	s.readerCount++
-	if s.env.HasMinRelease(topology.Release4) {
-		s.lastReaderID++
-		session.advice.ReaderID = s.lastReaderID
-	}
+	s.lastReaderID++
+	session.advice.ReaderID = s.lastReaderID
 	return session
 }
 

@@ -16,7 +16,7 @@ func TestPlaylistsHaveTheTimesOfTheAnchors(t *testing.T) {
 	log := new(memoryLog).apply("D...K.")
 	log.record.Anchors = []record.Anchor{{Time: 10_000}}
 	log.apply("|..K...D...K...K")
-	log.record.Anchors = record.AppendAnchor(log.record.Anchors, record.Anchor{Offset: 12 * packetBytes, Time: 50_250})
+	log.record.Anchors = append(log.record.Anchors, record.Anchor{Offset: 12 * packetBytes, Time: 50_250})
 	service, pattern := NewService(log), regexp.MustCompile(`#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:(.*)Z\n#EXTINF.*\n(.*)`)
 	for range 2 {
 		for kind, expected := range map[Kind][]string{

@@ -28,6 +28,7 @@ func (s *Server) CheckReadiness() error {
 func (s *Server) findReadinessError() error {
 	self := s.Engine.Env.Self
 	member, isMember := s.Engine.Env.Topology.Map().FindNode(self)
+	releaseErr := s.Engine.Peers.CheckMinRelease()
 	switch status := s.Engine.Lease.GetStatus(); {
 	case !isMember:
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is not in the cluster map: add it with 'baton cluster add'", self)
@@ -42,6 +43,8 @@ func (s *Server) findReadinessError() error {
 		return protocol.Errorf(protocol.CodeUnavailable, "the disk of node %s failed", self)
 	case status.LostShardCount > 0:
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s %s", self, lease.DescribeLostShards(status.LostShardCount))
+	case releaseErr != nil:
+		return releaseErr
 	case !status.IsCaughtUp:
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is catching up, and awaits %v: start those nodes, or run 'baton cluster declare-lost' for one that will never run", self, status.AwaitedNodes)
 	case !s.canReachQuorum():

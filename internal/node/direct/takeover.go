@@ -97,7 +97,7 @@ func (t *takeover) createArbitratedSession(ctx context.Context) (state ingest.Re
 	}
 	if err == nil && publisher == directinput.PublisherBacklogged {
 		_, err = host.Await(ctx, t.Loop, func(done func(struct{}, error)) {
-			t.Monitor.DisconnectPublisher(previous, publisher, false, protocol.CodeSessionReplaced, func(err error) { done(struct{}{}, err) })
+			t.Monitor.DisconnectPublisher(previous, false, protocol.CodeSessionReplaced, func(err error) { done(struct{}{}, err) })
 		})
 	}
 	if err != nil || publisher == directinput.PublisherNotDirect {

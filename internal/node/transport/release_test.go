@@ -22,9 +22,9 @@ func (f recordingFilter) AdmitMessage(_ env.Sender, envelope env.Envelope) bool 
 
 func (recordingFilter) IsRefused(topology.NodeID) bool { return false }
 
-func (f recordingFilter) RecordOlderRelease(sender env.Sender, _ topology.Release) {
+func (f recordingFilter) RecordOlderRelease(node topology.NodeID, _ topology.Release) {
 	select {
-	case f.olderNodes <- sender.Node:
+	case f.olderNodes <- node:
 	default:
 	}
 }
@@ -36,9 +36,10 @@ func TestPeerBelowTheMinReleaseIsRefusedBeforeAnyFrame(t *testing.T) {
 		isRefused                   bool
 	}{
 		"release 1":                 {nil, topology.Release3, 0, true},
-		"release 3":                 {[]string{release3Protocol}, topology.Release3, 0, false},
-		"release 3 after the raise": {[]string{release3Protocol}, topology.Release4, 0, true},
+		"release 3":                 {[]string{release3Protocol}, topology.Release3, 0, true},
 		"release 4":                 {[]string{release4Protocol, release3Protocol}, topology.Release4, topology.Release4, false},
+		"release 4 after the raise": {[]string{release4Protocol, release3Protocol}, topology.Release5, 0, true},
+		"release 5":                 {[]string{release5Protocol, release4Protocol}, topology.Release5, topology.Release5, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// On a connection that negotiates release4Protocol and TLS_AES_128_GCM_SHA256, TLS carries only the two
+// On a connection that negotiates TLS_AES_128_GCM_SHA256, TLS carries only the two
 // hellos. After its hello, each side sends its frames as a byte stream in sealed records:
 //
 //	plaintext length u16, big-endian, from 1 to 16,384 | AES-128-GCM ciphertext | tag, 16 bytes
@@ -49,7 +49,7 @@ type recordCipher struct {
 // newRecordCiphers returns nil for a connection whose frames stay in TLS. Another cipher suite means that one
 // side has no AES instructions.
 func newRecordCiphers(state tls.ConnectionState, isDialer bool) (sending, receiving *recordCipher) {
-	if state.NegotiatedProtocol != release4Protocol || state.CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
+	if state.CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
 		return nil, nil
 	}
 	dialer := &recordCipher{exportKey: state.ExportKeyingMaterial, label: dialerKeyLabel}

@@ -136,21 +136,13 @@ func FuzzSealedRecords(f *testing.F) {
 	})
 }
 
-func TestFramesAreSealedOnlyIfBothNodesOfferIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		protocols []string
-		isSealed  bool
-	}{
-		"current":   {isSealed: true},
-		"release 3": {protocols: []string{release3Protocol}},
-	} {
+func TestFramesAreSealedWithEveryAdmittedRelease(t *testing.T) {
+	for _, name := range []string{release4Protocol, release5Protocol} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			current, other := newPair(t)
-			if test.protocols != nil {
-				other.config.TLS.NextProtos = test.protocols
-			}
-			clusterMap := buildMap(current, other).WithMinRelease(topology.Release3)
+			other.config.TLS.NextProtos = []string{name}
+			clusterMap := buildMap(current, other).WithMinRelease(topology.Release4)
 			current.startWithMap(clusterMap)
 			other.startWithMap(clusterMap)
 			exchangeOnEveryLane(current, other)
@@ -163,7 +155,7 @@ func TestFramesAreSealedOnlyIfBothNodesOfferIt(t *testing.T) {
 			for authenticated := range current.authenticated.Range {
 				c := authenticated.(*connection)
 				hasAES := c.tls.ConnectionState().CipherSuite == tls.TLS_AES_128_GCM_SHA256
-				require.Equal(t, test.isSealed && hasAES, c.sendCipher != nil)
+				require.Equal(t, hasAES, c.sendCipher != nil)
 				if c.sendCipher != nil {
 					for _, direction := range []*recordCipher{c.sendCipher, c.receiveCipher} {
 						record := string(sealEach(t, &recordCipher{exportKey: direction.exportKey, label: direction.label}, "first")[0])

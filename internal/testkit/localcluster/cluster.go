@@ -240,7 +240,7 @@ func (c *Cluster) writeClusterFiles(spec Spec, isNew bool) error {
 		}
 	}
 	if !slices.ContainsFunc(c.Nodes, (*Node).hasDataDirectory) {
-		if !spec.OmitsDefaultSettings { // Release 3 refuses the key.
+		if !spec.OmitsDefaultSettings { // An earlier release refuses the value.
 			initial.MinRelease = topology.CurrentRelease
 		}
 		err := provision.WriteBootstrapFiles(c.Directory, initial)

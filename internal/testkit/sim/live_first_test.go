@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/broadcast"
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/core/lease"
@@ -402,16 +401,6 @@ func TestLiveLogIsInNoListing(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Len(t, page.Broadcasts, 1)
-}
-
-func TestSessionIsInOrderBeforeRelease4(t *testing.T) {
-	c := &liveCluster{Cluster: NewCluster(ClusterConfig{Map: world.NewMap(3, 1, 4).WithMinRelease(topology.Release3), Options: engine.DefaultOptions()}), t: t}
-	c.stream, c.Nodes[1].Release = c.oracle.GetStream("s"), topology.Release3
-	c.Nodes[1].Restart()
-	c.RunFor(startupTime)
-	m := c.startSession(0, 0)
-	require.False(t, m.isGranted)
-	require.Empty(t, c.stream.GetRecord().LiveLogs)
 }
 
 func TestInvalidLiveInputClosesTheAttempt(t *testing.T) {

@@ -56,8 +56,6 @@ func explainMissingEvidence(node topology.Node, reply *statusReply) string {
 		return fmt.Sprintf("have unreadable copies that are not repaired yet, as of stream %q", reply.Loss.DamagedStream)
 	case reply.Loss.MayLackData:
 		return "may have lost data that is not restored yet"
-	case reply.Loss.Release < topology.Release4:
-		return "run release 3, whose reports omit corruption and rollbacks (upgrade them)"
 	case reply.Loss.IsUnconfirmed:
 		return "may have lost data: they rebooted or are new, and no audit has confirmed their disks yet (the flag loses nothing unless those were erased or rolled back)"
 	default:

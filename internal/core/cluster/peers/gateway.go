@@ -39,7 +39,7 @@ func (m *Monitor) refreshGateways() {
 }
 
 // ListGateways returns those of the region of destination, the ones in its site first. It returns none
-// if destination is in this region or a gateway, or runs an earlier release.
+// if destination is in this region or a gateway, or has sent no heartbeat.
 func (m *Monitor) ListGateways(destination topology.NodeID) (nodes []topology.NodeID) {
 	target, found := m.byID[destination]
 	if !found || target.Region == m.self.Region || slices.Contains(m.gateways, target) {
@@ -47,7 +47,7 @@ func (m *Monitor) ListGateways(destination topology.NodeID) (nodes []topology.No
 	}
 	for _, gateway := range m.gateways {
 		switch {
-		case gateway.status.Release < topology.Release4 || target.status.Release < topology.Release4:
+		case gateway.status.Boot == 0 || target.status.Boot == 0:
 		case gateway.Site == target.Site:
 			nodes = slices.Insert(nodes, 0, gateway.ID)
 		case gateway.Region == target.Region:

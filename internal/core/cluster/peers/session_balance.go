@@ -68,8 +68,7 @@ func (m *Monitor) getMoveLimit() int64 {
 }
 
 func (m *Monitor) isSessionTarget(known *peer) bool {
-	return m.getHealth(known) == healthy && !m.isSimilarlyLate(known) && !known.status.WasOutlier &&
-		known.status.Release >= topology.Release4 // Earlier ones advertise no load.
+	return m.getHealth(known) == healthy && !m.isSimilarlyLate(known) && !known.status.WasOutlier
 }
 
 // getSessionLoad includes the sessions that this node has sent to known, and that its heartbeats may not show yet.

@@ -36,9 +36,4 @@ var liveMutants = []Mutant{
 		Original:    "previous.IsClosed { // V5",
 		Replacement: "false { // V5",
 	},
-	{
-		Name: "U live logs need release 4", File: "core/ingest/live_fence.go", Test: "testkit/sim.TestSessionIsInOrderBeforeRelease4",
-		Original:    "HasMinRelease(topology.Release4)",
-		Replacement: "HasMinRelease(topology.Release3)",
-	},
 }

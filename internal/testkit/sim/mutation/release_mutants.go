@@ -17,8 +17,13 @@ var releaseMutants = []Mutant{
 		Replacement: "s.env.Post(func() { // U2",
 	},
 	{
-		Name: "U3 below the minimum", File: "core/cluster/peers/release.go", Test: "core/cluster/membership.TestRelease3IsRefusedAfterTheRaise",
-		Original:    "older.release < m.env.Topology.Map().GetMinRelease() // U3",
-		Replacement: "older.release < topology.Release3 // U3",
+		Name: "U3 below the minimum", File: "core/cluster/topology/release.go", Test: "core/cluster/membership.TestRelease4IsRefusedAfterTheRaise",
+		Original:    "r >= max(minRelease, Release4) // U3",
+		Replacement: "r >= Release4 // U3",
+	},
+	{
+		Name: "U4 no session below release 4", File: "core/cluster/peers/release.go", Test: "testkit/sim.TestClusterBelowRelease4TakesNoSession",
+		Original:    "m.env.HasMinRelease(topology.Release4) { // U4",
+		Replacement: "true { // U4",
 	},
 }

@@ -53,11 +53,6 @@ var repairMutants = []Mutant{
 		Replacement: "if false {",
 	},
 	{
-		Name: "D1 a report of release 3 is no evidence", File: "core/cluster/membership/loss_evidence.go", Test: "core/repair.TestReportOfRelease3IsNoEvidence",
-		Original:    "reply.Loss.Release < topology.Release4",
-		Replacement: "false",
-	},
-	{
 		Name: "D1 a last copy that a scan found counts", File: "core/cluster/membership/loss_evidence.go", Test: "core/repair.TestLossThatOnlyAScanFoundMakesADeclarationNeedTheFlag",
 		Original:    "found.LastCopyCount > 0",
 		Replacement: "false",

@@ -66,14 +66,4 @@ var timeMutants = []Mutant{
 		Original:    "t.First == 0 && header.Epoch",
 		Replacement: "header.Epoch",
 	},
-	{
-		Name: "T3 release 3 gets no time", File: "core/ingest/chunk_time.go", Test: "core/read.TestOwnersWriteOnlyAnchorsBeforeRelease4",
-		Original:    "HasMinRelease(topology.Release4) { // T3",
-		Replacement: "HasMinRelease(topology.Release3) { // T3",
-	},
-	{
-		Name: "T3 a log with times keeps them", File: "core/ingest/chunk_time.go", Test: "core/read.TestNodeThatMissedRelease4ContinuesTheTimesOfALog",
-		Original:    "!t.isStored && !o.service",
-		Replacement: "!o.service",
-	},
 }

@@ -205,6 +205,15 @@ func (d *Disk) CorruptChunk(key record.SegmentKey, offset protocol.Offset) bool 
 	return found
 }
 
+// ClearChunkTimes leaves every chunk as release 3 stored it. The node must be stopped.
+func (d *Disk) ClearChunkTimes() {
+	for _, chunks := range d.image.segments {
+		for index := range chunks {
+			chunks[index].Time = 0
+		}
+	}
+}
+
 // HasUndetectedCorruption reports whether any corrupt chunk has not been read yet.
 func (d *Disk) HasUndetectedCorruption() bool {
 	for _, chunks := range d.image.segments {
