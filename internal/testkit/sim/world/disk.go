@@ -27,6 +27,8 @@ type Disk struct {
 	RegisterReadLatency time.Duration
 	// MaxJitter limits a random extra latency of each sync and read.
 	MaxJitter time.Duration
+	// DrawSyncTime, if not nil, returns the duration of one sync of a store. Writes then also wait for the next whole sync.
+	DrawSyncTime func() time.Duration
 	// IsFull makes chunk appends fail with env.ErrDiskFull. Registers use the reserve.
 	IsFull bool
 	// SpareBytes is the result of GetSpareBytes. Appends do not lower it.

@@ -24,6 +24,8 @@ type syncQueue struct {
 	pending      []pendingWrite
 	pendingBytes int
 	lastDue      time.Duration
+	// syncStart and syncEnd belong to the last sync of Disk.DrawSyncTime.
+	syncStart, syncEnd time.Duration
 }
 
 // enqueueWrite completes write after latency, and after all earlier writes.
@@ -31,7 +33,11 @@ func (q *syncQueue) enqueueWrite(latency time.Duration, write pendingWrite) {
 	now := q.boot.node.world.now
 	write.queuedAt = now
 	q.pending, q.pendingBytes = append(q.pending, write), q.pendingBytes+write.byteCount
-	q.lastDue = max(q.lastDue, now+q.disk.drawLatency(latency))
+	if q.disk.DrawSyncTime != nil && now > q.syncStart {
+		q.syncStart = max(now, q.syncEnd)
+		q.syncEnd = q.syncStart + q.disk.DrawSyncTime()
+	}
+	q.lastDue = max(q.lastDue, q.syncEnd, now+q.disk.drawLatency(latency))
 	q.boot.scheduleCompletion(q.lastDue-now, q.completeOldestWrite)
 }
 
