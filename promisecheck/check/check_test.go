@@ -117,8 +117,8 @@ func TestLiveReadNeedsDurableChunksAndACauseForItsEnd(t *testing.T) {
 		"a chunk that neither log has": {func(f *fixture) {
 			f.stream.LiveReads, f.stream.Remainders, f.second.LiveRanges = f.stream.Remainders, nil, nil
 		}, "live_log_survives"},
-		"a recent remainder is missing from a full list": {func(f *fixture) {
-			f.stream.Remainders = slices.Repeat([]*history.Read{{}}, maxLiveLogCount)
+		"a remainder is missing from a long list": {func(f *fixture) {
+			f.stream.Remainders = slices.Repeat([]*history.Read{{}}, 16)
 		}, "live_log_survives"},
 	} {
 		f := newFixture()

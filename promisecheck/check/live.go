@@ -8,9 +8,6 @@ import (
 	"github.com/covey-live/baton/promisecheck/wire"
 )
 
-// maxLiveLogCount is the number of live logs that a stream keeps.
-const maxLiveLogCount = 16
-
 // sessionChunk identifies a chunk that either log may have.
 type sessionChunk struct {
 	author *session
@@ -118,23 +115,11 @@ func (s *stream) checkRemainders(committed []sessionChunk) {
 		}
 	}
 	for _, chunk := range committed {
-		if s.holdsForSuccessor(chunk.author, never, s.mayBeDeleted) || s.mayBeEvicted(chunk.author) {
+		if s.holdsForSuccessor(chunk.author, never, s.mayBeDeleted) {
 			continue
 		}
 		writer, _ := s.findWriter(chunk.offset)
 		isRecorded := writer == chunk.author && chunk.offset < s.committed.getOffset(never)
 		s.expect("live_log_survives", isRecorded || retained[chunk], "session %d committed offset %d, which neither log has", chunk.author.ContentSeed, chunk.offset)
 	}
-}
-
-// mayBeEvicted reports whether the live logs of later sessions may have displaced that of writer.
-func (s *stream) mayBeEvicted(writer *session) bool {
-	successorCount := 0
-	for _, other := range s.sessions {
-		if other != writer && other.mayFollow(writer) {
-			successorCount++
-		}
-	}
-	// The log of the last session has no remainder if that session has ended.
-	return len(s.Remainders) >= maxLiveLogCount-1 && successorCount >= maxLiveLogCount
 }

@@ -30,26 +30,26 @@ func (t *takeover) replacesSession() bool {
 }
 
 func (t *takeover) needsLiveFence() bool {
-	_, isOpen := t.base.GetOpenLiveLog()
-	return isOpen && t.liveFence.epoch != t.epoch && t.replacesSession() // V2: each epoch fences before it proposes
+	_, isUnfenced := t.base.GetUnfencedLiveLog()
+	return isUnfenced && t.liveFence.epoch != t.epoch && t.replacesSession() // V2: each epoch fences before it proposes
 }
 
 // onFenceLiveLog seals the live log of base, and makes it refuse every earlier epoch of the stream (V2).
 // If this takeover then fails, the session can use that log again from its next epoch on.
 func (t *takeover) onFenceLiveLog() {
-	log, _ := t.base.GetOpenLiveLog()
+	log, _ := t.base.GetUnfencedLiveLog()
 	isStale, name, epoch := t.newStalenessCheck(), protocol.FormatLiveLogName(t.stream, log.Epoch), t.epoch
 	handleFence := func(fenced record.Record, err error) {
 		switch {
 		case isStale():
 		case protocol.GetCode(err) == protocol.CodeLeaseLost: // The stream has a later epoch.
 			t.retry(0, stateBackOff)
-		case err != nil:
-			t.fail(protocol.Errorf(protocol.CodeUnavailable, "the live log of stream %q could not be fenced: %w", t.stream, err))
+		case err == nil:
+			t.completeLiveFence(fenced.Live.GetStreamEnd(fenced.SealedEnd))
+		case t.base.Ended: // The session writes nothing more, and an unknown end keeps its remainder.
+			t.completeLiveFence(math.MaxUint64)
 		default:
-			t.liveFence = liveFence{epoch, fenced.Live.GetStreamEnd(fenced.SealedEnd)}
-			t.restartQuorumTimer()
-			t.enterState(stateRecoverLog)
+			t.fail(protocol.Errorf(protocol.CodeUnavailable, "the live log of stream %q could not be fenced: %w", t.stream, err))
 		}
 	}
 	t.restartQuorumTimer()
@@ -63,13 +63,15 @@ func (t *takeover) onFenceLiveLog() {
 	})
 }
 
+func (t *takeover) completeLiveFence(end protocol.Offset) {
+	t.liveFence = liveFence{t.epoch, end}
+	t.restartQuorumTimer()
+	t.enterState(stateRecoverLog)
+}
+
 // closeLiveLogs precedes the handler's changes to next, whose log ends at the recovered end.
 func (t *takeover) closeLiveLogs(next *record.Record) {
-	switch {
-	case len(next.LiveLogs) == 0:
-	case t.base.Ended:
-		next.CloseLiveLog(next.SealedEnd, 0)
-	case t.replacesSession():
+	if len(next.LiveLogs) > 0 && t.replacesSession() {
 		next.CloseLiveLog(t.recovered.End, t.liveFence.end)
 	}
 }

@@ -15,6 +15,27 @@ func (s *Service) ResolveLiveLog(name string, done func(chosen record.Record, co
 	runRequest(s, name, finish, func(st *stream, done func(Snapshot, error)) { st.snapshotQueries.requestResult(done) })
 }
 
+// ListLiveLogs returns, ascending, the live logs that are open or have a remainder. chosen is a record of stream.
+func (s *Service) ListLiveLogs(stream string, chosen record.Record, done func([]protocol.LiveLogStatus, error)) {
+	var logs []protocol.LiveLogStatus
+	for _, listed := range chosen.LiveLogs {
+		if log, _ := chosen.FindLiveLog(listed.Epoch); !log.IsObsolete() {
+			logs = append(logs, protocol.LiveLogStatus{Epoch: log.Epoch, IsOpen: !log.IsClosed})
+		}
+	}
+	last, isUnfenced := chosen.GetUnfencedLiveLog()
+	if !isUnfenced || !chosen.Ended {
+		done(logs, nil)
+		return
+	}
+	s.ResolveLiveLog(protocol.FormatLiveLogName(stream, last.Epoch), func(log record.Record, committed protocol.Offset, err error) {
+		if err == nil && log.Live.GetStreamEnd(committed) <= chosen.SealedEnd {
+			logs = logs[:len(logs)-1]
+		}
+		done(logs, nil)
+	})
+}
+
 // ReadLiveLog returns contiguous chunks of the live log with the given name, starting with the first that ends
 // above from, or io.EOF. from and the chunks have offsets in the stream.
 func (s *Service) ReadLiveLog(name string, from protocol.Offset, done func([]protocol.Chunk, error)) {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/protocol"
@@ -78,14 +77,4 @@ func (s *Server) openLiveLog(ctx context.Context, stream string, requested dataR
 		from = requested.offset
 	}
 	return s.Reader.OpenLiveLog(ctx, snapshot, requested.live.logEpoch, from)
-}
-
-// listLiveLogs omits those that hold nothing beyond the stream.
-func listLiveLogs(chosen record.Record) (logs []protocol.LiveLogStatus) {
-	for _, listed := range chosen.LiveLogs {
-		if log, _ := chosen.FindLiveLog(listed.Epoch); !log.IsObsolete() {
-			logs = append(logs, protocol.LiveLogStatus{Epoch: log.Epoch, IsOpen: !log.IsClosed})
-		}
-	}
-	return logs
 }

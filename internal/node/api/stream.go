@@ -40,8 +40,9 @@ func (s *Server) resolveStreamStatus(ctx context.Context, stream string, before 
 		segments = append(segments, *open)
 	}
 	status := newStreamStatus(snapshot, segments[max(0, len(segments)-pageSize):])
+	status.LiveLogs, err = s.Reader.ListLiveLogs(ctx, snapshot)
 	addHealth(&status)
-	return status, nil
+	return status, err
 }
 
 // findLatestBroadcastStart ignores a session that has no committed byte yet.
@@ -63,7 +64,6 @@ func newStreamStatus(snapshot read.Snapshot, page []record.Descriptor) protocol.
 		CommittedOffset:      snapshot.CommittedOffset,
 		SessionStartOffset:   snapshot.Record.SessionStart,
 		BroadcastStartOffset: findLatestBroadcastStart(snapshot),
-		LiveLogs:             listLiveLogs(snapshot.Record),
 		Segments:             make([]protocol.SegmentStatus, len(page)),
 	}
 	for index, segment := range page {

@@ -65,13 +65,21 @@ func (r *Reader) OpenLiveRead(ctx context.Context, stream string, from read.Live
 	return cursor, nil
 }
 
+// ListLiveLogs is that of read.Service.
+func (r *Reader) ListLiveLogs(ctx context.Context, snapshot read.Snapshot) ([]protocol.LiveLogStatus, error) {
+	return host.Await(ctx, r.loop, func(done func([]protocol.LiveLogStatus, error)) {
+		r.service.ListLiveLogs(snapshot.Stream, snapshot.Record, done)
+	})
+}
+
 // OpenLiveLog returns a cursor over what a live log of snapshot has committed from the offset from on. If that
 // is read.NoEnd, it starts at the end of the log's session in the stream.
 func (r *Reader) OpenLiveLog(ctx context.Context, snapshot read.Snapshot, epoch protocol.Epoch, from protocol.Offset) (*Cursor, error) {
 	log, _ := snapshot.Record.FindLiveLog(epoch)
+	notFound := protocol.Errorf(protocol.CodeNotFound, "stream %q retains no live log of epoch=%d", snapshot.Stream, epoch)
 	switch {
 	case log.IsObsolete():
-		return nil, protocol.Errorf(protocol.CodeNotFound, "stream %q retains no live log of epoch=%d", snapshot.Stream, epoch)
+		return nil, notFound
 	case from == read.NoEnd && log.IsClosed:
 		from = log.End
 	case from == read.NoEnd:
@@ -85,6 +93,9 @@ func (r *Reader) OpenLiveLog(ctx context.Context, snapshot read.Snapshot, epoch 
 	})
 	if err != nil {
 		return nil, err
+	}
+	if log.IsClosed && end <= log.End {
+		return nil, notFound
 	}
 	cursor := newCursor(r.batches, batchKey{stream: name, from: from, end: read.NoEnd, kind: kindReadLiveLog})
 	cursor.LimitOffset(end)

@@ -319,18 +319,48 @@ func TestRemainderOfAReplacedSessionStaysUntilADeletion(t *testing.T) {
 	c.waitUntil("the live log is deleted", func() bool { return log.GetRecord().StartOffset == 400 && c.oracle.CheckCleanup(true) == nil })
 }
 
-func TestLiveLogBeyondTheLimitIsDeleted(t *testing.T) {
+func (c *liveCluster) listLiveLogs() []protocol.LiveLogStatus {
+	logs, err := awaitCall(c, func(e *engine.Engine, done func([]protocol.LiveLogStatus, error)) {
+		e.Reads.ListLiveLogs("s", *c.stream.GetRecord(), done)
+	})
+	require.NoError(c.t, err)
+	return logs
+}
+
+func TestNoLaterSessionDeletesARemainder(t *testing.T) {
 	c := startLiveCluster(t)
 	var logs []*oracle.Stream
-	for range record.MaxLiveLogCount + 1 {
+	for range record.MaxLiveLogCount + 3 {
 		m := c.startSession(0, 0)
 		m.commitLiveRange(5, 8)
 		logs = append(logs, c.oracle.GetStream(protocol.FormatLiveLogName("s", m.state.Epoch)))
 		m.node.Run(func() { m.session.DisconnectWithCause(nil) })
 		c.RunFor(10 * time.Second) // Repair finishes the inspections that this session has caused.
 	}
+	require.Len(t, c.listLiveLogs(), len(logs))
+	for _, log := range logs {
+		require.Len(t, c.readLiveLog(log), 3)
+	}
+	c.deleteStream(c.Nodes[1], c.stream, 0, func(err error) { require.NoError(t, err) })
 	c.waitUntil("the oldest log is deleted", func() bool { return logs[0].GetRecord().StartOffset == 300 && c.oracle.CheckCleanup(true) == nil })
-	require.Len(t, c.readLiveLog(logs[1]), 3)
+	require.Empty(t, c.listLiveLogs())
+}
+
+func TestEndOfASessionKeepsWhatTheStreamLacks(t *testing.T) {
+	for end, expectedLogCount := range map[int]int{2: 1, 6: 1, 8: 0} {
+		c := startLiveCluster(t)
+		m, log := c.startAheadSession(0)
+		m.sendChunks(protocol.FlagBacklog, 2, end)
+		m.node.Run(m.session.End)
+		c.waitUntil("the stream ends", func() bool { return m.isClosed })
+		for range 2 { // The second round follows another session.
+			c.RunFor(liveTestTimeout) // Repair inspects both logs meanwhile.
+			require.Len(t, c.listLiveLogs(), expectedLogCount, "end=%d", end)
+			require.Len(t, c.readLiveLog(log), 3*expectedLogCount, "end=%d", end)
+			next := c.startSession(1, 0)
+			next.node.Run(next.session.End)
+		}
+	}
 }
 
 func TestLiveReadStartsAtAKeyframeAfterTheLiveLogIsTrimmed(t *testing.T) {

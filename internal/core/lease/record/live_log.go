@@ -6,7 +6,7 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// MaxLiveLogCount bounds the live logs of a stream, at about 20 bytes each.
+// MaxLiveLogCount is the number of live logs, at about 20 bytes each, above which a record drops the obsolete ones.
 const MaxLiveLogCount = 16
 
 // LiveLog is what a stream's record says of the live log of one session. That log has a record of its own,
@@ -17,7 +17,7 @@ type LiveLog struct {
 	// IsClosed is set once the session cannot resume. End is then the end of its bytes in the stream.
 	IsClosed bool            `cbor:"2,keyasint,omitempty"`
 	End      protocol.Offset `cbor:"3,keyasint,omitempty"`
-	// HasRemainder is set if a closed log had bytes beyond End, and the stream was not deleted since.
+	// HasRemainder is set for a closed log, unless its recovered end is at or below End or the stream was deleted since.
 	HasRemainder bool `cbor:"4,keyasint,omitempty"`
 }
 
@@ -26,7 +26,15 @@ func (l LiveLog) IsObsolete() bool { return l.IsClosed && !l.HasRemainder }
 
 // GetOpenLiveLog returns the live log of the session that may still resume.
 func (r Record) GetOpenLiveLog() (log LiveLog, found bool) {
-	if count := len(r.LiveLogs); count > 0 && !r.LiveLogs[count-1].IsClosed && !r.Ended {
+	if r.Ended {
+		return LiveLog{}, false
+	}
+	return r.GetUnfencedLiveLog()
+}
+
+// GetUnfencedLiveLog returns the live log whose end no takeover has recovered. Its session may have ended the stream.
+func (r Record) GetUnfencedLiveLog() (log LiveLog, found bool) {
+	if count := len(r.LiveLogs); count > 0 && !r.LiveLogs[count-1].IsClosed {
 		return r.LiveLogs[count-1], true
 	}
 	return LiveLog{}, false
@@ -39,17 +47,20 @@ func (r Record) FindLiveLog(epoch protocol.Epoch) (log LiveLog, found bool) {
 		return LiveLog{Epoch: epoch, IsClosed: true}, false
 	}
 	log = r.LiveLogs[index]
-	if !log.IsClosed && r.Ended { // The session has ended the stream itself, after its last byte.
-		log.IsClosed, log.End = true, r.SealedEnd
+	if !log.IsClosed && r.Ended { // V4: a session may end the stream below the end of its live log
+		log.IsClosed, log.End, log.HasRemainder = true, r.SealedEnd, true
 	}
 	return log, true
 }
 
-// AddLiveLog gives the session of r a live log. At MaxLiveLogCount it drops the oldest obsolete one, or else the oldest.
+// AddLiveLog gives the session of r a live log. Above MaxLiveLogCount it drops the oldest obsolete ones.
 func (r *Record) AddLiveLog() {
 	r.LiveLogs = append(slices.Clip(r.LiveLogs), LiveLog{Epoch: r.Revision.Epoch})
-	if len(r.LiveLogs) > MaxLiveLogCount {
-		index := max(slices.IndexFunc(r.LiveLogs, LiveLog.IsObsolete), 0)
+	for len(r.LiveLogs) > MaxLiveLogCount {
+		index := slices.IndexFunc(r.LiveLogs, LiveLog.IsObsolete) // V4: no remainder is dropped
+		if index < 0 {
+			return
+		}
 		r.LiveLogs = slices.Delete(r.LiveLogs, index, index+1)
 	}
 }

@@ -27,6 +27,16 @@ var liveMutants = []Mutant{
 		Replacement: "false { // V4",
 	},
 	{
+		Name: "V4 no remainder is dropped", File: "core/lease/record/live_log.go", Test: "testkit/sim.TestNoLaterSessionDeletesARemainder",
+		Original:    "slices.IndexFunc(r.LiveLogs, LiveLog.IsObsolete) // V4",
+		Replacement: "max(slices.IndexFunc(r.LiveLogs, LiveLog.IsObsolete), 0) // V4",
+	},
+	{
+		Name: "V4 an end keeps the remainder", File: "core/lease/record/live_log.go", Test: "testkit/sim.TestEndOfASessionKeepsWhatTheStreamLacks",
+		Original:    "= true, r.SealedEnd, true",
+		Replacement: "= true, r.SealedEnd, false",
+	},
+	{
 		Name: "V4 a deletion covers the remainders", File: "core/ingest/administration.go", Test: "testkit/sim.TestRemainderOfAReplacedSessionStaysUntilADeletion",
 		Original:    "next.DiscardLiveRemainders()",
 		Replacement: "",

@@ -65,7 +65,7 @@ func (l liveLog) findSessionEnd() (end protocol.Offset, isReplaced bool) {
 	isEnded := false
 	for _, proposed := range l.stream.records.proposals {
 		switch chosen := proposed.value; {
-		case chosen.Session == l.session && chosen.Ended: // Every byte is committed, and a later epoch may adopt the proposal.
+		case chosen.Session == l.session && chosen.Ended: // A later epoch may adopt the proposal.
 			end, isReplaced, isEnded = chosen.SealedEnd, false, true
 		case !proposed.isChosen || chosen.Revision.Epoch < l.epoch:
 		case chosen.Session == l.session:
@@ -155,8 +155,7 @@ func (s *Stream) permitCopiedChunks(proposed *record.Record) {
 	log := s.oracle.GetStream(name).getLiveLog(epoch)
 	isDeletion := func(chosen *record.Record) bool { return chosen.Deleted && chosen.Revision.Epoch > epoch }
 	end, _ := log.findSessionEnd()
-	laterLogs := slices.DeleteFunc(log.stream.listLiveLogs(), func(other liveLog) bool { return other.epoch <= epoch })
-	if log.stream.hasChosenRecord(isDeletion) || len(laterLogs) >= record.MaxLiveLogCount {
+	if log.stream.hasChosenRecord(isDeletion) {
 		s.PermitTrim(proposed.SealedEnd)
 	}
 	for _, logged := range s.committed {
