@@ -15,6 +15,8 @@ var (
 	// ErrCorrupt reports that stored bytes fail their checksum, or that the device or the filesystem
 	// has lost them. No error but this one and ErrNotStored says anything about what is stored.
 	ErrCorrupt = errors.New("stored data fails its checksum")
+	// ErrUnreadable reports an I/O error that has not lasted long enough to count as permanent.
+	ErrUnreadable = errors.New("stored data is unreadable for now")
 	// ErrDiskFull reports a write that was refused for lack of space. Later writes may succeed.
 	ErrDiskFull = errors.New("disk is full")
 	// ErrQueueFull reports a request that was refused because too many are pending, or for lack of

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -26,14 +25,16 @@ const (
 	baseLevelBytes = 4 << 20
 	// flushesPerMerge flushes share one such merge. A lookup reads one more table for each.
 	flushesPerMerge = 6
-	// compactionRetryDelay follows a compaction that ran out of space. Each attempt briefly takes all of it.
+	// compactionRetryDelay follows a failed compaction. One that lacks space briefly takes all of it.
 	compactionRetryDelay = 30 * time.Second
+	// maxIOErrorGap separates two I/O errors that count as one. A scrub or a compaction meets a bad block more often.
+	maxIOErrorGap = 2 * time.Minute
 )
 
 var errCorruptDatabase = fmt.Errorf("database: %w", env.ErrCorrupt)
 
 // database is a Pebble database that survives disk failures and corruption. While a marker file
-// exists beside its directory, its contents are not trusted, and opening it empties it.
+// exists beside its directory, its contents are not trusted.
 type database struct {
 	*pebble.DB // nil while closed
 	disk       *disk
@@ -42,32 +43,50 @@ type database struct {
 	isCorrupt  atomic.Bool
 	// onCorruption is called, without blocking, for each corruption found after start-up.
 	onCorruption func()
+	// quarantine is set unless the contents can be recomputed. It moves the directory away in place of a deletion.
+	quarantine func() error
+
+	ioErrorMutex                sync.Mutex
+	firstIOError, latestIOError time.Time
 }
 
-// openOrReplace opens the database. It empties the database if it has a marker, cannot be opened,
-// or fails loadState.
-func (d *database) openOrReplace(loadState func() error) error {
-	_, err := d.disk.files.Stat(d.getMarkerPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		err = d.openFiles()
-		if err == nil {
-			err = cmp.Or(loadState(), d.getError())
-		}
-		if err == nil {
-			return nil
-		}
-		if isEnvironmentError(err) || d.disk.getFailure() != nil {
-			return errors.Join(err, d.Close())
-		}
-		d.reportCorruption(err)
-	} else if err != nil {
+// openAndLoad opens the database and calls loadState. With verifiesTables it also reads all tables.
+func (d *database) openAndLoad(loadState func() error, verifiesTables bool) error {
+	err := d.openFiles()
+	if err == nil {
+		err = loadState()
+	}
+	if err == nil && verifiesTables {
+		err = d.verifyTables(false)
+	}
+	return cmp.Or(err, d.getError())
+}
+
+// openOrReplace opens the database. It empties one that cannot be opened or fails loadState. With a marker,
+// it empties one that can be recomputed, and verifies any other.
+func (d *database) openOrReplace(loadState func() error, verifiesTables bool) error {
+	hasMarker, err := hasPath(d.disk.files, d.getMarkerPath())
+	if err != nil {
 		return err
 	}
-	err = d.replaceWithEmpty()
-	if err != nil {
-		return errors.Join(err, d.Close())
+	if !hasMarker || d.quarantine != nil {
+		err = d.openAndLoad(loadState, verifiesTables || hasMarker)
+		if err == nil && hasMarker {
+			return d.closeOnError(d.removeMarker())
+		}
+		if err == nil || isEnvironmentError(err) || d.disk.getFailure() != nil {
+			return d.closeOnError(err)
+		}
+		d.reportCorruption(err)
 	}
-	err = cmp.Or(loadState(), d.removeMarker())
+	err = d.replaceWithEmpty()
+	if err == nil {
+		err = cmp.Or(loadState(), d.removeMarker())
+	}
+	return d.closeOnError(err)
+}
+
+func (d *database) closeOnError(err error) error {
 	if err != nil {
 		return errors.Join(err, d.Close())
 	}
@@ -125,12 +144,16 @@ func (d *database) removeMarker() error {
 // that a crash cannot leave a partial database in use.
 func (d *database) replaceWithEmpty() error {
 	d.disk.Logger.Warn("replacing a database with an empty one", "path", d.path)
-	_ = d.Close() // the contents are discarded
+	_ = d.Close() // the contents are not trusted
 	err := d.writeMarker()
 	if err != nil {
 		return err
 	}
-	err = errors.Join(d.disk.files.RemoveAll(d.path), d.disk.syncDirectory(d.disk.Directory))
+	if d.quarantine != nil {
+		err = d.quarantine()
+	} else {
+		err = errors.Join(d.disk.files.RemoveAll(d.path), d.disk.syncDirectory(d.disk.Directory))
+	}
 	if err != nil {
 		return err
 	}
@@ -140,7 +163,7 @@ func (d *database) replaceWithEmpty() error {
 
 func (d *database) reportCorruption(cause error) {
 	wasCorrupt := d.isCorrupt.Swap(true)
-	if !wasCorrupt {
+	if !wasCorrupt && !d.options.ReadOnly {
 		d.disk.corruptionCount.Inc()
 		d.disk.Logger.Error("database is corrupt", "path", d.path, "error", cause.Error())
 	}
@@ -155,11 +178,27 @@ func (d *database) checkReadError(err error) error {
 	if failure != nil {
 		return failure // Pebble may have read a table that failStopFS discarded.
 	}
+	if isIOError(err) && d.recordIOError(err) < d.disk.limits.ioErrorTimeout {
+		return fmt.Errorf("%w: %w: path=%q: %w", env.ErrQueueFull, env.ErrUnreadable, d.path, err)
+	}
 	d.reportCorruption(err)
-	if d.disk.isOpen.Load() {
+	if d.disk.isOpen.Load() && !d.options.ReadOnly {
 		d.onCorruption()
 	}
 	return fmt.Errorf("%w: path=%q: %w", errCorruptDatabase, d.path, err)
+}
+
+// recordIOError returns the time for which reads of the database have been failing.
+func (d *database) recordIOError(cause error) time.Duration {
+	d.ioErrorMutex.Lock()
+	defer d.ioErrorMutex.Unlock()
+	now := time.Now()
+	if now.Sub(d.latestIOError) > maxIOErrorGap {
+		d.firstIOError = now
+		d.disk.Logger.Warn("database is unreadable; the affected requests are refused", "path", d.path, "error", cause.Error())
+	}
+	d.latestIOError = now
+	return now.Sub(d.firstIOError)
 }
 
 // getError returns an error if the disk has failed or the database is corrupt.
@@ -249,12 +288,12 @@ type compactionScheduler struct {
 	mutex                 sync.Mutex
 	isRunning, hasRefused bool
 
-	lacksSpace atomic.Bool
+	needsRetryDelay atomic.Bool
 }
 
 func (s *compactionScheduler) recordResult(err error) {
-	if isOutOfSpace(err) {
-		s.lacksSpace.Store(true)
+	if isOutOfSpace(err) || isIOError(err) {
+		s.needsRetryDelay.Store(true)
 	}
 }
 
@@ -283,8 +322,8 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 // Schedule has returned false.
 func (s *compactionScheduler) Done() {
 	tasks := s.database.disk.tasks
-	lackedSpace := s.lacksSpace.Swap(false)
-	if lackedSpace {
+	needsDelay := s.needsRetryDelay.Swap(false)
+	if needsDelay {
 		tasks.start(func() {
 			hasElapsed := tasks.sleep(compactionRetryDelay)
 			if hasElapsed {

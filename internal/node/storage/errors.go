@@ -9,21 +9,20 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 )
 
-// damageErrnos say that stored data is unreadable or gone. The list is explicit because damage is
-// acted on: a scan skips the blocks, and a database is emptied.
-var damageErrnos = append([]syscall.Errno{
+// ioErrnos say that stored data is unreadable, which may pass or be permanent.
+var ioErrnos = append([]syscall.Errno{
 	syscall.EIO,
 	syscall.EBADMSG, // a filesystem checksum
 	syscall.EILSEQ,  // a block integrity check
 	syscall.ENODATA, // a medium error
-	syscall.ENOENT,
-	syscall.ESTALE, // a directory entry without its inode
-	syscall.EISDIR, // an inode of the wrong type
+	syscall.ESTALE,  // a directory entry without its inode
 }, platformDamageErrnos...)
 
 func hasErrno(err error, errnos ...syscall.Errno) bool {
 	return slices.ContainsFunc(errnos, func(errno syscall.Errno) bool { return errors.Is(err, errno) })
 }
+
+func isIOError(err error) bool { return err != nil && hasErrno(err, ioErrnos...) }
 
 func isOutOfSpace(err error) bool { return hasErrno(err, syscall.ENOSPC, syscall.EDQUOT) }
 
@@ -36,7 +35,7 @@ func isOutOfResources(err error) bool {
 // data, such as permissions or a resource limit.
 func isEnvironmentError(err error) bool {
 	_, isErrno := errors.AsType[syscall.Errno](err)
-	return isErrno && !hasErrno(err, damageErrnos...)
+	return isErrno && !isIOError(err) && !hasErrno(err, syscall.ENOENT, syscall.EISDIR)
 }
 
 // markRefusal wraps env.ErrQueueFull around err if the request may succeed later.

@@ -77,7 +77,7 @@ func openChunkIndex(disk *disk) (index *chunkIndex, start checkpoint, err error)
 	err = index.openOrReplace(func() (err error) {
 		start, err = index.loadCheckpoint()
 		return cmp.Or(err, index.loadSyncCount())
-	})
+	}, false)
 	return index, start, err
 }
 

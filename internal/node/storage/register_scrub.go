@@ -35,16 +35,23 @@ func (d *database) listTables() []pebble.SSTableInfo {
 }
 
 func (d *database) scrubTables() {
+	_ = d.checkReadError(ignoreError(d.verifyTables(true), fs.ErrClosed))
+}
+
+func (d *database) verifyTables(isPaced bool) error {
 	for _, table := range d.listTables() {
 		err := d.verifyTable(table)
 		if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(d.listTables(), func(live pebble.SSTableInfo) bool { return live.FileNum == table.FileNum }) {
 			continue // A compaction has replaced it.
 		}
-		shouldStop := d.checkReadError(err) != nil || !d.disk.tasks.sleep(time.Duration(table.Size)*time.Second/registerScrubBytesPerSecond)
-		if shouldStop {
-			return
+		if err != nil {
+			return err
+		}
+		if isPaced && !d.disk.tasks.sleep(time.Duration(table.Size)*time.Second/registerScrubBytesPerSecond) {
+			return fs.ErrClosed
 		}
 	}
+	return nil
 }
 
 // verifyTable reads the device. It uses a reader of its own, because those of the database would answer from its block cache.

@@ -51,19 +51,29 @@ type registerGroup struct {
 	byteCount int
 }
 
-func openRegisterStore(disk *disk) (*registerStore, error) {
+func newRegisterOptions() *pebble.Options {
 	// The log is preallocated to the size of a memtable.
 	options := &pebble.Options{MemTableSize: 1 << 20, Merger: &pebble.Merger{Name: "baton.sum", Merge: newSumMerger}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	database := &database{disk: disk, path: disk.getPath(registerDirectoryName), options: options}
+	return options
+}
+
+func openRegisterStore(disk *disk) (*registerStore, error) {
+	err := disk.removeDiscardedDirectory()
+	if err == nil && disk.RestoresRegisters {
+		err = disk.restoreQuarantinedRegisters()
+	}
+	if err != nil {
+		return nil, err
+	}
+	database := &database{disk: disk, path: disk.getPath(registerDirectoryName), options: newRegisterOptions(), quarantine: disk.quarantineRegisters}
 	database.onCorruption = sync.OnceFunc(func() {
 		disk.hasFailedStore.Store(true)
-		disk.Logger.Error("the register store is corrupt; restart the node to restore it from its peers")
 		disk.tasks.start(func() { failStopFS{disk.files, disk}.runModification(database.writeMarker) })
 	})
 	store := &registerStore{database: database, pacer: pacing.NewControlPacer()}
 	store.queries = &workerPool{tasks: disk.tasks, maxWorkers: 16, maxJobs: maxQueuedRequests}
-	return store, database.openOrReplace(store.loadCommitNumber)
+	return store, database.openOrReplace(store.loadCommitNumber, disk.VerifiesRegisters)
 }
 
 func (s *registerStore) loadCommitNumber() error {

@@ -48,6 +48,10 @@ type Config struct {
 	BufferedIO bool
 	// RegisterScrubInterval, if not 0, is the pause between two verifications of all register tables.
 	RegisterScrubInterval time.Duration
+	// VerifiesRegisters makes Open read all register tables, as it does after a boot that found them corrupt.
+	VerifiesRegisters bool
+	// RestoresRegisters makes Open replace the registers by the quarantined ones, if those are intact.
+	RestoresRegisters bool
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -71,7 +75,7 @@ func Open(config Config) (*Store, error) {
 
 // IsStoreDirectory reports whether Open creates a subdirectory with that name for chunks or registers.
 func IsStoreDirectory(name string) bool {
-	return name == indexDirectoryName || name == registerDirectoryName || strings.HasPrefix(name, chunkDirectoryPrefix)
+	return name == indexDirectoryName || name == registerDirectoryName || name == quarantineDirectoryName || strings.HasPrefix(name, chunkDirectoryPrefix)
 }
 
 // limits holds the bounds that tests reduce.
@@ -86,6 +90,8 @@ type limits struct {
 	rebuildWaitTimeout time.Duration
 	// deletionInterval is the minimum spacing of rounds of deletions. Each one flushes the index.
 	deletionInterval time.Duration
+	// ioErrorTimeout is how long reads must keep failing before the data counts as lost.
+	ioErrorTimeout time.Duration
 }
 
 var defaultLimits = limits{
@@ -99,6 +105,8 @@ var defaultLimits = limits{
 	rebuildWaitTimeout: time.Second,
 	// A node that stores 50 MB/s flushes as often when it closes its files.
 	deletionInterval: 2500 * time.Millisecond,
+	// It outlasts a failover of shared storage. Other replicas serve the data meanwhile.
+	ioErrorTimeout: 5 * time.Minute,
 }
 
 func openStore(config Config, files fileSystem, limits limits) (*Store, error) {
@@ -142,6 +150,9 @@ func (s *Store) CollectAppends(collect func()) { s.chunks.writer.collectAppends(
 
 // Registers returns the register store.
 func (s *Store) Registers() env.RegisterStore { return s.registers }
+
+// HasCorruptRegisters reports whether every register operation fails until the directory is opened again.
+func (s *Store) HasCorruptRegisters() bool { return s.registers.database.isCorrupt.Load() }
 
 // Close waits for the I/O in progress and unlocks the directory. Requests that are still queued,
 // or made later, may never complete. It must be called outside an event.
