@@ -20,6 +20,8 @@ type evidenceNode struct {
 	isSilent bool
 	// isUnconfirmed is set from a start that the witness did not verify until the end of an audit.
 	isUnconfirmed bool
+	// hasMissedBoot is set from a start on an old disk that a stale witness verified until a peer's reply (W5).
+	hasMissedBoot bool
 	// hasLostDisk and hasDamagedCopy are losses that the node has detected.
 	hasLostDisk, hasDamagedCopy bool
 }
@@ -76,7 +78,14 @@ func (config *evidenceConfig) emitDiskSteps(state *evidenceState, current eviden
 	change(true, "the witness of node %d detects an old disk", func(node *evidenceNode) {
 		node.hasCopy, node.hasRecord, node.hasLostDisk, node.isCatchingUp = false, false, true, true
 	})
-	change(!slices.ContainsFunc(state.nodes[:], func(node evidenceNode) bool { return node.isSilent }), "node %d catches up", func(node *evidenceNode) {
+	change(true, "node %d starts on an old disk, with a witness that missed a boot", func(node *evidenceNode) {
+		*node = evidenceNode{isSilent: node.isSilent, isCatchingUp: true, hasMissedBoot: true}
+	})
+	change(current.hasMissedBoot, "node %d learns of its higher incarnation", func(node *evidenceNode) {
+		node.hasMissedBoot, node.isUnconfirmed = false, node.isUnconfirmed || !config.Has(noW5BaseBoot)
+	})
+	hasSilentNode := slices.ContainsFunc(state.nodes[:], func(node evidenceNode) bool { return node.isSilent })
+	change(!hasSilentNode && !current.hasMissedBoot, "node %d catches up", func(node *evidenceNode) {
 		node.hasRecord, node.isCatchingUp = slices.ContainsFunc(state.nodes[:], func(peer evidenceNode) bool { return peer.hasRecord }), false
 	})
 	change(current.hasCopy, "node %d finds its copy corrupt", func(node *evidenceNode) { node.hasCopy, node.hasDamagedCopy = false, true })
@@ -91,7 +100,8 @@ func (config *evidenceConfig) reportsIntactDisk(node evidenceNode) bool {
 	if node.isSilent {
 		return config.Has(noReportFromEveryNode)
 	}
-	return !node.isUnconfirmed && !node.hasLostDisk && (!node.hasDamagedCopy || config.Has(noReportOfDamage))
+	isConfirmed := !node.isUnconfirmed && (!node.hasMissedBoot || config.Has(noW5PeerReply))
+	return isConfirmed && !node.hasLostDisk && (!node.hasDamagedCopy || config.Has(noReportOfDamage))
 }
 
 // countCompleteCopies is the result of a scan, which can ask only the nodes that reply.

@@ -91,6 +91,8 @@ var (
 	noAuditOfRecentSegments = defineOption("noAuditOfRecentSegments")
 	noCatchUpBeforeAudit    = defineOption("noCatchUpBeforeAudit")
 	peersConfirmDisk        = defineOption("peersConfirmDisk")
+	noW5BaseBoot            = defineOption("noW5BaseBoot")
+	noW5PeerReply           = defineOption("noW5PeerReply")
 
 	// A bare count of syncs as the witness. Each option removes one thing that such a count lacks.
 	counterWithoutCatchUp = defineOption("counterWithoutCatchUp")

@@ -13,7 +13,11 @@ import (
 func (n *node) openWitness(self env.Sender, initialMap *topology.Map) *witness.Witness {
 	isPersistent := prometheus.NewGauge(prometheus.GaugeOpts{Name: "baton_restart_witness", Help: "1 if the node keeps a restart witness that outlives its process and its container."})
 	n.registry.MustRegister(isPersistent)
-	file, err := witnessfile.Open(witnessfile.GetPath(n.settings.DataDirectory), formatIdentity(self.Node, initialMap))
+	var file *witnessfile.File
+	cluster, err := checkClusterIdentity(n.settings)
+	if err == nil {
+		file, err = witnessfile.Open(witnessfile.GetPath(n.settings.DataDirectory), formatIdentity(self.Node, initialMap), cluster.configuredIDs[0])
+	}
 	if err != nil {
 		n.logger.Warn("running without a restart witness; a restart will count as a reboot", "error", err)
 		return witness.Open(nil, self.Boot)

@@ -17,7 +17,7 @@ const (
 
 // markFresh records that the copy has every revocation that was confirmed before startedAt.
 func (s *Service) markFresh(startedAt time.Duration, generation uint64) {
-	if generation > s.verified.Generation {
+	if generation > s.getVerifiedGeneration() {
 		s.saveVerifiedCopy(generation)
 	}
 	remaining := startedAt + freshnessTimeout - s.env.Now()
@@ -36,6 +36,20 @@ func (s *Service) markFresh(startedAt time.Duration, generation uint64) {
 			s.verifier.SetStale(true) // R3: an unverified copy expires.
 		})
 	})
+}
+
+// getVerifiedGeneration is 0 from any evidence of a rollback until the next verification (W5).
+func (s *Service) getVerifiedGeneration() uint64 {
+	return min(s.verified.Generation, s.values.GetVerifiedCopy().Generation)
+}
+
+// getReportedGeneration is also 0 until the majority of one group could have shown such evidence. It awaits no
+// further group, since copies serve the nodes that cannot reach every shard.
+func (s *Service) getReportedGeneration() uint64 {
+	if pendingCount, finishedCount := s.values.CountBootChecks(); pendingCount > 0 && finishedCount == 0 {
+		return 0
+	}
+	return s.getVerifiedGeneration()
 }
 
 func (s *Service) saveVerifiedCopy(generation uint64) {
@@ -58,7 +72,7 @@ func findSettledGeneration(clusterMap *topology.Map) uint64 {
 // checkFreshness polls the copies of the acceptors if the reads of the list fail or are late.
 func (s *Service) checkFreshness() {
 	isOverdue := s.staleTimer == nil || s.env.Now() > s.freshAt+pollInterval+lease.RoundTimeout
-	if s.hasTriedRead && !s.isPolling && (isOverdue || s.hasReadFailed && s.verified.Generation < s.env.Topology.Map().Version) {
+	if s.hasTriedRead && !s.isPolling && (isOverdue || s.hasReadFailed && s.getVerifiedGeneration() < s.env.Topology.Map().Version) {
 		s.pollCopies()
 	}
 }

@@ -75,6 +75,30 @@ func TestRolledBackCopyDoesNotCount(t *testing.T) {
 	require.True(t, c.isStale(isolated))
 }
 
+func TestRolledBackCopyDoesNotCountWithAWitnessThatMissedABoot(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithMap(t, 1, world.NewMap(3, 1, testShardCount))
+	revoking, rolledBack, isolated := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	rolledBack.KillProcess()
+	memory, snapshot := rolledBack.WitnessMemory, rolledBack.Disk.TakeSnapshot()
+	rolledBack.WitnessMemory = nil
+	rolledBack.Start()
+	c.RunFor(pollInterval)
+	c.Network.Isolate(isolated.ID)
+	require.NoError(t, c.startRevocation(revoking, "a")())
+	crashNodes(c.Nodes[:2])
+	isolated.KillProcess()
+	c.RunFor(time.Second)
+	rolledBack.Disk.RestoreSnapshot(snapshot)
+	rolledBack.WitnessMemory = memory
+	c.Network.Heal()
+	rolledBack.Start()
+	isolated.Start()
+	c.RunFor(freshnessTimeout)
+	require.True(t, c.isStale(rolledBack))
+	require.True(t, c.isStale(isolated))
+}
+
 func TestPartitionedNodesStopAcceptingTokens(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t)

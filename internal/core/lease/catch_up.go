@@ -11,6 +11,7 @@ import (
 func (s *Service) startCatchUp(self *member) {
 	if self.isCaughtUp { // It has found that it lacks state.
 		self.BaseBoot = 0
+		s.saveMember(self)
 	}
 	self.catchUp.cancel()
 	learning := s.startTransfer(self.group, false)
@@ -22,13 +23,14 @@ func (s *Service) startCatchUp(self *member) {
 	highest := self.Incarnations[self.selfIndex]
 	learning.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
 		peer.setReport(received, boot)
+		s.checkIncarnation(self, received.Incarnations[self.selfIndex])
 		highest = max(highest, received.Incarnations[self.selfIndex]) // L5: learn the highest incarnation.
 		if highest > 0 && self.Incarnations[self.selfIndex] == 0 {
 			s.revokeBootstrap()
 		}
 	}
 	learning.advance = func() {
-		canResume := (self.BaseBoot == s.table.version.BaseBoot || s.isAdmitted(self)) && // W3: caught up, and verified at every start since.
+		canResume := (s.isResumable(self) || s.isAdmitted(self)) && // W3: caught up, and verified at every start since.
 			highest == self.Incarnations[self.selfIndex] // W3: no boot that the witness missed has caught up.
 		if canResume && learning.countSources((*source).hasReport)+1 >= learning.CountMajority() { // W3: a majority, itself included.
 			learning.isDone = true
@@ -140,6 +142,7 @@ func (s *Service) restartCatchUp(self *member) {
 func (s *Service) handleSupersededNotice(_ env.Sender, notice *supersededNotice) {
 	self := s.findMember(notice.Group)
 	if self != nil && self.isCaughtUp && notice.Incarnation > self.Incarnations[self.selfIndex] { // L5: shown a higher incarnation of itself.
+		s.checkIncarnation(self, notice.Incarnation)
 		self.Incarnations[self.selfIndex] = notice.Incarnation
 		s.restartCatchUp(self)
 	}

@@ -181,3 +181,58 @@ func TestWitnessDetectsARollbackOfARepairCopy(t *testing.T) {
 	target.Start()
 	require.True(t, c.engines[target].Lease.MayLackData())
 }
+
+// returnToEarlierDisk runs the first node on an empty disk without its witness, and calls useNewDisk. It then
+// starts the node with its earlier disk and witness, after every peer has forgotten that boot.
+func (c *testCluster) returnToEarlierDisk(useNewDisk func()) {
+	moved := c.Nodes[0]
+	moved.KillProcess()
+	memory, snapshot := moved.WitnessMemory, moved.Disk.TakeSnapshot()
+	moved.WitnessMemory = nil
+	wipeNode(moved)
+	c.RunFor(3 * time.Minute)
+	useNewDisk()
+	for _, node := range c.Nodes {
+		node.KillProcess()
+	}
+	moved.Disk.RestoreSnapshot(snapshot)
+	moved.WitnessMemory = memory
+	moved.Start()
+}
+
+func TestEarlierDiskWithItsOwnWitnessIsNoEvidence(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2))
+	moved, holder, behind := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.publishSegments(1)
+	c.RunFor(3 * time.Minute)
+	c.returnToEarlierDisk(func() {
+		behind.KillProcess()
+		c.RunFor(5 * time.Second)
+		c.publishSegments(1)
+	})
+	c.RunFor(time.Second)
+	require.False(t, c.engines[moved].Repair.DescribeDisk().IsConfirmed, "no peer has replied yet")
+	behind.Start()
+	c.RunFor(5 * time.Second)
+	moved.KillProcess()
+	moved.Start()
+	c.requireLastingRefusal(behind, holder, "[a/1] may have lost data that is not restored")
+	require.False(t, c.engines[moved].Repair.DescribeDisk().IsConfirmed)
+
+	holder.Start()
+	c.waitUntil(func() bool { return !c.engines[moved].Lease.MayLackData() })
+	c.requireReadable(0)
+}
+
+func TestEarlierDiskWithItsOwnWitnessIsAudited(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2), withoutScrubber())
+	c.RunFor(3 * time.Minute)
+	c.returnToEarlierDisk(func() {
+		c.publishSegments(1)
+		c.RunFor(3 * time.Minute)
+	})
+	c.Nodes[1].Start()
+	c.Nodes[2].Start()
+	c.RunFor(3 * time.Minute)
+	require.Equal(t, 3, c.countStoredCopies())
+}

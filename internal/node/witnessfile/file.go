@@ -1,7 +1,9 @@
 // Package witnessfile implements witness.Memory with a mapped file on a memory-backed filesystem.
 //
 // The file starts with a SHA-256 of witness.Format, the kernel's boot ID, the file's inode number and
-// the node's identity. A file with another header is cleared. The words follow in native byte order.
+// the node's identity. A file with another header is cleared. The words follow in native byte order, and then
+// a SHA-256 of the identity and the cluster's ID, by which a node finds its witness under any name. Release 4
+// ignores that, and finds the file only under the name of GetPath.
 package witnessfile
 
 import (
@@ -16,6 +18,8 @@ import (
 
 // maxSegmentCount takes 1 MiB. A node has about three open segments for each stream that it owns.
 const maxSegmentCount = 1 << 15
+
+const fileNamePrefix = "baton-witness-"
 
 // File is a witness.Memory that one process has locked.
 type File struct {
@@ -33,7 +37,7 @@ func GetPath(dataDirectory string) string {
 	}
 	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
 	digest := sha256.Sum256([]byte(dataDirectory))
-	return filepath.Join(cmp.Or(runtimeDirectory, "/dev/shm"), fmt.Sprintf("baton-witness-%x", digest[:8]))
+	return filepath.Join(cmp.Or(runtimeDirectory, "/dev/shm"), fmt.Sprintf("%s%x", fileNamePrefix, digest[:8]))
 }
 
 // Len implements witness.Memory.

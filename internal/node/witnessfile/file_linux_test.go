@@ -24,7 +24,7 @@ func createPath(t testing.TB) string {
 }
 
 func openFile(t testing.TB, path, identity string) *File {
-	file, err := Open(path, identity)
+	file, err := Open(path, identity, "cluster")
 	require.NoError(t, err)
 	return file
 }
@@ -87,19 +87,43 @@ func TestForeignWitnessIsCleared(t *testing.T) {
 	}
 }
 
+func TestWitnessFollowsItsNodeToAnyDataDirectory(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", filepath.Dir(createPath(t)))
+	exchangeWord := func(dataDirectory, identity, clusterID string, value uint64) uint64 {
+		file, err := Open(GetPath(dataDirectory), identity, clusterID)
+		require.NoError(t, err)
+		defer file.Close()
+		defer file.Store(0, value)
+		return file.Load(0)
+	}
+	require.Zero(t, exchangeWord("old", "a", "cluster", 1))
+	require.Zero(t, exchangeWord("other node", "b", "cluster", 7))
+	require.Zero(t, exchangeWord("other cluster", "a", "namesake", 8))
+	require.EqualValues(t, 1, exchangeWord("new", "a", "cluster", 2))
+	require.NoFileExists(t, GetPath("old"), "release 4 would verify the earlier directory with it")
+	require.EqualValues(t, 2, exchangeWord("old", "a", "cluster", 3))
+
+	require.NoError(t, os.Truncate(GetPath("old"), int64(ownerOffset)))
+	require.EqualValues(t, 3, exchangeWord("old", "a", "cluster", 4), "release 4 writes no owner")
+
+	running := openFile(t, GetPath("old"), "a")
+	defer running.Close()
+	require.Zero(t, exchangeWord("new", "a", "cluster", 5), "a running process keeps its file")
+}
+
 func TestLockedOrSharedFileIsRefused(t *testing.T) {
 	path := createPath(t)
 	file := openFile(t, path, "a")
-	_, err := Open(path, "a")
+	_, err := Open(path, "a", "cluster")
 	require.ErrorContains(t, err, "locked by another process")
 	require.NoError(t, file.Close())
 
 	require.NoError(t, os.Symlink(path, path+".link"))
-	_, err = Open(path+".link", "a")
+	_, err = Open(path+".link", "a", "cluster")
 	require.ErrorIs(t, err, unix.ELOOP)
 
 	require.NoError(t, os.Chmod(path, 0o666))
-	_, err = Open(path, "a")
+	_, err = Open(path, "a", "cluster")
 	require.ErrorContains(t, err, "expected a private file")
 }
 
@@ -111,7 +135,7 @@ func TestFileOnADiskIsRefused(t *testing.T) {
 		t.Skip("TMPDIR is on tmpfs")
 	}
 	t.Setenv("RUNTIME_DIRECTORY", directory+":/unused")
-	_, err := Open(GetPath("data"), "a")
+	_, err := Open(GetPath("data"), "a", "cluster")
 	require.ErrorContains(t, err, "expected tmpfs")
 }
 

@@ -13,9 +13,17 @@ import (
 	"github.com/covey-live/baton/internal/core/witness"
 )
 
-// Open creates or opens the witness at path. identity names the cluster and the node.
-func Open(path, identity string) (*File, error) {
+// ownerOffset is the end of the words.
+var ownerOffset = sha256.Size + 8*witness.CountWords(maxSegmentCount)
+
+// Open creates or opens the witness of a node, and leaves it at path. identity names the node and its initial map.
+func Open(path, identity, clusterID string) (*File, error) {
 	kernelBootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, err
+	}
+	owner := sha256.Sum256([]byte(identity + " " + clusterID))
+	err = moveOwnWitness(path, owner)
 	if err != nil {
 		return nil, err
 	}
@@ -27,11 +35,28 @@ func Open(path, identity string) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("witness file %s: %w", path, err), file.Close())
 	}
+	copy(data[ownerOffset:], owner[:])
 	return &File{
 		words:   unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&data[sha256.Size])), witness.CountWords(maxSegmentCount)),
 		file:    file,
 		release: func() error { return errors.Join(unix.Munmap(data), file.Close()) },
 	}, nil
+}
+
+func lockPrivateFile(descriptor int) error {
+	var status unix.Stat_t
+	err := unix.Fstat(descriptor, &status)
+	if err != nil {
+		return err
+	}
+	if int(status.Uid) != os.Geteuid() || status.Mode&0o077 != 0 || status.Nlink != 1 {
+		return fmt.Errorf("expected a private file: uid=%d, mode=%#o, link_count=%d", status.Uid, status.Mode&0o777, status.Nlink)
+	}
+	err = unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
+	if err != nil {
+		return fmt.Errorf("locked by another process: %w", err)
+	}
+	return nil
 }
 
 func mapFile(descriptor int, identity string) ([]byte, error) {
@@ -44,15 +69,12 @@ func mapFile(descriptor int, identity string) ([]byte, error) {
 	if filesystem.Type != unix.TMPFS_MAGIC {
 		return nil, fmt.Errorf("filesystem has type=%#x, expected tmpfs", filesystem.Type)
 	}
-	if int(status.Uid) != os.Geteuid() || status.Mode&0o077 != 0 || status.Nlink != 1 {
-		return nil, fmt.Errorf("expected a private file: uid=%d, mode=%#o, link_count=%d", status.Uid, status.Mode&0o777, status.Nlink)
-	}
-	flockErr := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
-	if flockErr != nil {
-		return nil, fmt.Errorf("locked by another process: %w", flockErr)
+	lockErr := lockPrivateFile(descriptor)
+	if lockErr != nil {
+		return nil, lockErr
 	}
 	// A store to an unallocated page of a full filesystem would raise SIGBUS.
-	byteCount := sha256.Size + 8*witness.CountWords(maxSegmentCount)
+	byteCount := ownerOffset + sha256.Size
 	var err error = unix.EINTR
 	for errors.Is(err, unix.EINTR) {
 		err = unix.Fallocate(descriptor, 0, 0, int64(byteCount))

@@ -48,8 +48,8 @@ var repairMutants = []Mutant{
 		Replacement: "case reply == nil:\nreturn \"\"\ncase false:",
 	},
 	{
-		Name: "D1 known corruption counts", File: "core/repair/service.go", Test: "core/repair.TestKnownCorruptionMakesADeclarationNeedTheFlag",
-		Original:    "if len(s.inventory.Damaged) > 0 {",
+		Name: "D1 known corruption counts", File: "core/repair/inventory.go", Test: "core/repair.TestKnownCorruptionMakesADeclarationNeedTheFlag",
+		Original:    "if len(own.Damaged) > 0 {",
 		Replacement: "if false {",
 	},
 	{

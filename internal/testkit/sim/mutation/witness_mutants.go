@@ -4,9 +4,10 @@ const (
 	replicaWitnessTest  = "testkit/sim.TestWitnessDetectsAReplicaThatLostData"
 	acceptorWitnessTest = "testkit/sim.TestWitnessDetectsAnAcceptorThatLostData"
 	staleWitnessTest    = "core/lease.TestWitnessThatMissedABootDoesNotReplaceCatchUp"
+	earlierDiskTest     = "core/repair.TestEarlierDiskWithItsOwnWitnessIsNoEvidence"
 )
 
-// witnessMutants cover W1 to W3.
+// witnessMutants cover W1 to W3, and W5.
 var witnessMutants = []Mutant{
 	{
 		Name: "W1 record each acknowledged end", File: "core/segment/replica.go", Test: replicaWitnessTest,
@@ -51,11 +52,26 @@ var witnessMutants = []Mutant{
 	},
 	{
 		Name: "W3 caught up since the last unverified start", File: "core/lease/catch_up.go", Test: acceptorWitnessTest,
-		Original:    "self.BaseBoot == s.table.version.BaseBoot",
+		Original:    "s.isResumable(self)",
 		Replacement: "s.table.version.Parent != 0",
 	},
 	{
-		Name: "W3 no higher incarnation", File: "core/lease/catch_up.go", Test: staleWitnessTest,
+		Name: "W5 a higher incarnation is a contradiction", File: "core/lease/catch_up.go", Test: earlierDiskTest,
+		Original:    "s.checkIncarnation(self, received.Incarnations[self.selfIndex])",
+		Replacement: "",
+	},
+	{
+		Name: "W5 a contradiction voids every verdict", File: "core/lease/missed_boot.go", Test: "auth/revocation.TestRolledBackCopyDoesNotCountWithAWitnessThatMissedABoot",
+		Original:    "s.table.version.BaseBoot = s.table.version.Boot",
+		Replacement: "",
+	},
+	{
+		Name: "W5 no verdict before the peers have replied", File: "core/repair/inventory.go", Test: earlierDiskTest,
+		Original:    "pendingCount == 0}",
+		Replacement: "pendingCount >= 0}",
+	},
+	{
+		Name: "W3 no higher incarnation", File: "core/lease/catch_up.go", Test: "core/cluster/membership.TestDiskThatMissedABootIsNotAdmittedToALaterGroup",
 		Original:    "highest == self.Incarnations[self.selfIndex]",
 		Replacement: "true",
 	},

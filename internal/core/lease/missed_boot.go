@@ -1,0 +1,60 @@
+package lease
+
+// A witness verifies a disk only against the boots that used that witness. A boot with another one, followed by a
+// return to the earlier disk, leaves its evidence on the peers alone. Every verdict about a disk is stored with
+// the storeVersion.BaseBoot under which it was reached, so a new base boot voids them all (W5).
+
+// isResumable reports whether self caught up on this disk, which the witness has verified at every start since.
+func (s *Service) isResumable(self *member) bool { return self.BaseBoot == s.table.version.BaseBoot }
+
+// checkIncarnation follows each incarnation of self that a peer reports. A member that is not resumable may
+// have registered one itself, in a catch-up that did not finish.
+func (s *Service) checkIncarnation(self *member, reported uint64) {
+	if s.isResumable(self) && reported > self.Incarnations[self.selfIndex] && s.hasInheritedBaseBoot() {
+		s.ReportRollback()
+	}
+}
+
+func (s *Service) hasInheritedBaseBoot() bool { return s.table.version.BaseBoot != s.table.version.Boot }
+
+// ReportRollback follows the evidence that this disk lacks the writes of an earlier boot. The node then counts
+// as after a start that the witness did not verify, and as one that has lost data.
+func (s *Service) ReportRollback() {
+	if s.hasInheritedBaseBoot() {
+		s.env.Logger.Warn("the data directory lacks an earlier run of this node, which its witness has missed; catching up from peers")
+		s.table.version.BaseBoot = s.table.version.Boot // W5: a contradiction starts a new base boot.
+		s.saveMap()
+		for _, self := range s.listAllMembers() {
+			if self.isCaughtUp { // No missed boot has voted in that group (W3).
+				s.markCaughtUp(self)
+			}
+		}
+	}
+	s.ReportDataLoss()
+}
+
+func (s *Service) listAllMembers() (members []*member) {
+	for _, shard := range s.shards {
+		for _, self := range shard.listMembers() {
+			if self != nil {
+				members = append(members, self)
+			}
+		}
+	}
+	return members
+}
+
+// CountBootChecks returns in how many current groups this node still awaits the majority that could show a boot
+// which its witness has missed, and in how many it no longer does.
+func (s *Service) CountBootChecks() (pendingCount, finishedCount int) {
+	for _, shard := range s.shards {
+		switch self := shard.current; {
+		case self == nil:
+		case self.isCaughtUp:
+			finishedCount++
+		case s.isResumable(self) && s.hasInheritedBaseBoot():
+			pendingCount++
+		}
+	}
+	return pendingCount, finishedCount
+}
