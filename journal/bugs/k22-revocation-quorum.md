@@ -37,6 +37,6 @@ node served 13 of the 24 streams; about half of the shards have a quorum. The ru
     node sees exactly what it sees without that revocation.
 
 **Limits.** An earlier release confirms a revocation without R1. A node that reboots needs the list's quorum if too few others have kept running.
-A witness that missed a boot of this release, with the disk then rolled back to match it, lets an old copy count.
+A witness that missed a boot let a rolled-back copy count, until [K1420](k1420-earlier-data-directory.md).
 
 **K831 is closed:** nodes of releases 1 and 2 are now refused; see [the release gate](../release-gate.md).

@@ -23,14 +23,14 @@ func (s *Service) startCatchUp(self *member) {
 	highest := self.Incarnations[self.selfIndex]
 	learning.onReport = func(peer *source, received *report, boot topology.BootID, _ int) {
 		peer.setReport(received, boot)
-		s.checkIncarnation(self, received.Incarnations[self.selfIndex])
 		highest = max(highest, received.Incarnations[self.selfIndex]) // L5: learn the highest incarnation.
+		s.checkIncarnation(self, highest)
 		if highest > 0 && self.Incarnations[self.selfIndex] == 0 {
 			s.revokeBootstrap()
 		}
 	}
 	learning.advance = func() {
-		canResume := (s.isResumable(self) || s.isAdmitted(self)) && // W3: caught up, and verified at every start since.
+		canResume := s.isResumable(self) && // W3: caught up, and verified at every start since.
 			highest == self.Incarnations[self.selfIndex] // W3: no boot that the witness missed has caught up.
 		if canResume && learning.countSources((*source).hasReport)+1 >= learning.CountMajority() { // W3: a majority, itself included.
 			learning.isDone = true

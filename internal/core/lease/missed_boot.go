@@ -4,13 +4,15 @@ package lease
 // return to the earlier disk, leaves its evidence on the peers alone. Every verdict about a disk is stored with
 // the storeVersion.BaseBoot under which it was reached, so a new base boot voids them all (W5).
 
-// isResumable reports whether self caught up on this disk, which the witness has verified at every start since.
-func (s *Service) isResumable(self *member) bool { return self.BaseBoot == s.table.version.BaseBoot }
+// isResumable reports whether self caught up or was admitted on this disk, which the witness has verified at every start since.
+func (s *Service) isResumable(self *member) bool {
+	return self.BaseBoot == s.table.version.BaseBoot || !self.isCaughtUp && s.isAdmitted(self)
+}
 
 // checkIncarnation follows each incarnation of self that a peer reports. A member that is not resumable may
 // have registered one itself, in a catch-up that did not finish.
 func (s *Service) checkIncarnation(self *member, reported uint64) {
-	if s.isResumable(self) && reported > self.Incarnations[self.selfIndex] && s.hasInheritedBaseBoot() {
+	if reported > self.Incarnations[self.selfIndex] && s.hasInheritedBaseBoot() && s.isResumable(self) {
 		s.ReportRollback()
 	}
 }
@@ -50,9 +52,10 @@ func (s *Service) CountBootChecks() (pendingCount, finishedCount int) {
 	for _, shard := range s.shards {
 		switch self := shard.current; {
 		case self == nil:
-		case self.isCaughtUp:
+		case self.isCaughtUp, !s.hasInheritedBaseBoot(), self.catchUp.incarnation != 0,
+			self.catchUp.countSources((*source).hasReport)+1 >= self.CountMajority():
 			finishedCount++
-		case s.isResumable(self) && s.hasInheritedBaseBoot():
+		default:
 			pendingCount++
 		}
 	}

@@ -51,13 +51,13 @@ var witnessMutants = []Mutant{
 		Replacement: "v.Boot != 0 && witnessed-v.Boot > 1<<32)",
 	},
 	{
-		Name: "W3 caught up since the last unverified start", File: "core/lease/catch_up.go", Test: acceptorWitnessTest,
-		Original:    "s.isResumable(self)",
+		Name: "W3 caught up since the last unverified start", File: "core/lease/missed_boot.go", Test: acceptorWitnessTest,
+		Original:    "self.BaseBoot == s.table.version.BaseBoot",
 		Replacement: "s.table.version.Parent != 0",
 	},
 	{
 		Name: "W5 a higher incarnation is a contradiction", File: "core/lease/catch_up.go", Test: earlierDiskTest,
-		Original:    "s.checkIncarnation(self, received.Incarnations[self.selfIndex])",
+		Original:    "s.checkIncarnation(self, highest)",
 		Replacement: "",
 	},
 	{
@@ -71,9 +71,9 @@ var witnessMutants = []Mutant{
 		Replacement: "pendingCount >= 0}",
 	},
 	{
-		Name: "W3 no higher incarnation", File: "core/lease/catch_up.go", Test: "core/cluster/membership.TestDiskThatMissedABootIsNotAdmittedToALaterGroup",
-		Original:    "highest == self.Incarnations[self.selfIndex]",
-		Replacement: "true",
+		Name: "W3 no higher incarnation", File: "core/lease/catch_up.go", Test: staleWitnessTest,
+		Original:    "highest = max(highest, received.Incarnations[self.selfIndex])",
+		Replacement: "if !s.isResumable(self) { highest = max(highest, received.Incarnations[self.selfIndex]) }",
 	},
 	{
 		Name: "W3 ask a majority", File: "core/lease/catch_up.go", Test: staleWitnessTest,
