@@ -17,7 +17,9 @@ func (s *Service) checkIncarnation(self *member, reported uint64) {
 	}
 }
 
-func (s *Service) hasInheritedBaseBoot() bool { return s.table.version.BaseBoot != s.table.version.Boot }
+func (s *Service) hasInheritedBaseBoot() bool {
+	return s.table.version.BaseBoot != s.table.version.Boot
+}
 
 // ReportRollback follows the evidence that this disk lacks the writes of an earlier boot. The node then counts
 // as after a start that the witness did not verify, and as one that has lost data.
