@@ -75,6 +75,8 @@ type Writer struct {
 	remuxer  *flv.Remuxer
 	chunker  *media.Chunker
 	isClosed bool
+	// queueTimer is set while the remuxer holds frames.
+	queueTimer *time.Timer
 }
 
 // track has no fourCC if the stream lacks it.
@@ -103,6 +105,7 @@ func NewWriter(publisher *client.Publisher, options WriterOptions) (*Writer, err
 		return publisher.WriteChunk(context.Background(), joins.MarkPackets(chunk.Payload), chunk.Timestamp, chunk.Flags)
 	}, options.OnWarning)
 	w.remuxer = flv.NewRemuxer(w.chunker, options.OnWarning)
+	w.remuxer.DefersConfiguration = true
 	publisher.ExpectContinuousInput()
 	for _, announced := range []track{w.video, w.audio} {
 		if announced.fourCC != "" { // An empty configuration makes the remuxer wait for the track.
@@ -163,6 +166,7 @@ func (w *Writer) Close() error {
 		return nil
 	}
 	w.isClosed = true
+	w.stopQueueTimer()
 	return cmp.Or(w.remuxer.Close(), w.chunker.Close())
 }
 
@@ -192,5 +196,28 @@ func (w *Writer) writeTag(written track, packetType byte, decodeTime time.Durati
 	if w.isClosed {
 		return client.ErrClosed
 	}
-	return cmp.Or(w.remuxer.WriteTag(tag), w.chunker.Flush())
+	err := cmp.Or(w.remuxer.WriteTag(tag), w.chunker.Flush())
+	if !w.remuxer.HasQueuedFrames() {
+		w.stopQueueTimer()
+	} else if w.queueTimer == nil {
+		w.queueTimer = time.AfterFunc(flv.MaxQueueDuration, w.flushQueue)
+	}
+	return err
+}
+
+func (w *Writer) flushQueue() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.queueTimer != nil {
+		w.queueTimer = nil
+		_ = cmp.Or(w.remuxer.Flush(), w.chunker.Flush()) // The next call returns the error.
+	}
+}
+
+// stopQueueTimer requires the mutex.
+func (w *Writer) stopQueueTimer() {
+	if w.queueTimer != nil {
+		w.queueTimer.Stop()
+		w.queueTimer = nil
+	}
 }

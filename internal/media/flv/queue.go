@@ -13,6 +13,8 @@ const (
 	// maxConfigurationWait is how long a frame waits for its sequence header, and the start waits
 	// for the first frame of an announced track.
 	maxConfigurationWait = time.Second
+	// MaxQueueDuration is the same limit in real time.
+	MaxQueueDuration = maxConfigurationWait
 	// The other limits apply if timestamps stand still. 4 MiB is maxConfigurationWait at 33 Mbps.
 	maxQueuedPackets = 256
 	maxQueuedBytes   = 4 << 20

@@ -47,6 +47,9 @@ func (t *track) hasFrame() bool { return t.listedConverter != nil }
 // Remuxer converts the tags of one publisher. It queues them only at the start, so that the first
 // PMT lists every track and a refused codec leaves no output, and for a late sequence header.
 type Remuxer struct {
+	// DefersConfiguration makes a later sequence header of H.264 or H.265 apply from the next keyframe on, and not at once.
+	DefersConfiguration bool
+
 	program *programWriter
 	// tracks is sorted by ID, with video first.
 	tracks []*track
@@ -79,6 +82,20 @@ func (r *Remuxer) WriteTag(tag Tag) error {
 
 // CountQueuedBytes returns the size of the frames that wait for a track or a sequence header.
 func (r *Remuxer) CountQueuedBytes() int { return r.queue.byteCount }
+
+// HasQueuedFrames reports that a frame waits for a track or a sequence header. Only media time limits that wait, so
+// the caller should call Flush after MaxQueueDuration.
+func (r *Remuxer) HasQueuedFrames() bool {
+	return slices.ContainsFunc(r.queue.packets, func(queued queuedPacket) bool { return queued.packetType == packetFrame })
+}
+
+// Flush ends the wait of the queued frames.
+func (r *Remuxer) Flush() error {
+	if r.err == nil && r.HasQueuedFrames() {
+		r.err = r.flushQueue()
+	}
+	return r.err
+}
 
 // Close writes the queued frames.
 func (r *Remuxer) Close() error {
@@ -253,13 +270,15 @@ func (r *Remuxer) startTracks(queue packetQueue) {
 func (r *Remuxer) writePacket(written queuedPacket) error {
 	var frame accessUnit
 	var err error
-	switch {
+	switch video, isNAL := written.converter.(*nalConverter); {
 	case written.packetType == packetFrame:
 		frame, err = written.converter.convertFrame(written.packet)
 	case written.packetType == packetMetadata:
 		err = written.converter.(layoutConverter).setChannelLayout(written.data)
 	case len(written.data) > maxConfigurationBytes:
 		err = fmt.Errorf("ignored a sequence header of %d bytes, above the limit of %d", len(written.data), maxConfigurationBytes)
+	case len(written.data) > 0 && isNAL && r.DefersConfiguration:
+		err = video.deferConfiguration(written.data)
 	case len(written.data) > 0:
 		err = written.converter.setConfiguration(written.data)
 	}

@@ -1,6 +1,7 @@
 package flv
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -56,6 +57,10 @@ type nalConverter struct {
 	framing       nalFraming
 	parameterSets mpegts.ParameterSets
 	isConfigured  bool
+	// isFramingProven is set by a frame, until the next sequence header: that may come from another encoder.
+	isFramingProven bool
+	// deferredRecord is a sequence header that applies from the next keyframe on.
+	deferredRecord []byte
 	// prefixUnits arrived without a slice, and belong to the next frame. It is in Annex B.
 	prefixUnits []byte
 	// frameMilliseconds is the timestamp of the last frame, if hasFrame is set.
@@ -78,12 +83,41 @@ func (c *nalConverter) setConfiguration(record []byte) error {
 		units, framing := parseRecord(record)
 		c.detectCodec(units)
 		if slices.ContainsFunc(units, c.isSPS) {
-			c.framing, c.isConfigured = framing, true
+			c.framing, c.isConfigured, c.isFramingProven = framing, true, false
 			c.prefixUnits = encodeAnnexB(units)
 			return nil
 		}
 	}
 	return fmt.Errorf("ignored a sequence header without an SPS, which starts with %#.8x", record)
+}
+
+// deferConfiguration is setConfiguration for a record that may precede the last frames of the previous encoder.
+func (c *nalConverter) deferConfiguration(record []byte) error {
+	if !c.hasFrame || !c.parameterSets.IsComplete(c.codec) {
+		return c.setConfiguration(record)
+	}
+	trial := *c
+	err := trial.setConfiguration(record)
+	if err == nil {
+		c.deferredRecord = slices.Clone(record)
+	}
+	return err
+}
+
+// applyDeferredRecord does so if data is a keyframe. One with an SPS of its own may be the previous encoder's.
+func (c *nalConverter) applyDeferredRecord(data []byte) {
+	trial := *c
+	_ = trial.setConfiguration(c.deferredRecord) // deferConfiguration has checked it.
+	units, _ := trial.splitFrame(data)
+	if !slices.ContainsFunc(units, trial.isRandomAccessUnit) {
+		return
+	}
+	if index := slices.IndexFunc(units, trial.isSPS); index < 0 || bytes.Contains(trial.prefixUnits, units[index]) {
+		trial.prefixUnits, trial.deferredRecord = append(trial.prefixUnits, c.prefixUnits...), nil
+		*c = trial
+	} else {
+		c.isFramingProven = false
+	}
 }
 
 // detectCodec uses the SPS and not the tag: before Enhanced RTMP, H.265 was sent under the ID of H.264.
@@ -112,7 +146,7 @@ func (c *nalConverter) inferConfiguration([]packet) string {
 func (c *nalConverter) splitFrame(data []byte) (units [][]byte, err error) {
 	units, invalidBytes := c.framing.splitUnits(data)
 	for _, framing := range []nalFraming{defaultFraming, longAnnexBFraming, annexBFraming} {
-		if invalidBytes == 0 || (framing == annexBFraming && c.hasFrame && !c.framing.isAnnexB()) {
+		if invalidBytes == 0 || (framing == annexBFraming && c.isFramingProven && !c.framing.isAnnexB()) {
 			break
 		}
 		if otherUnits, otherInvalidBytes := framing.splitUnits(data); otherInvalidBytes == 0 {
@@ -124,6 +158,9 @@ func (c *nalConverter) splitFrame(data []byte) (units [][]byte, err error) {
 }
 
 func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err error) {
+	if c.deferredRecord != nil {
+		c.applyDeferredRecord(frame.data)
+	}
 	units, err := c.splitFrame(frame.data)
 	prefixUnits, _ := annexBFraming.splitUnits(c.prefixUnits)
 	units, c.prefixUnits = append(prefixUnits, units...), nil
@@ -134,7 +171,7 @@ func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err err
 	sliceIndex := slices.IndexFunc(units, c.isSlice)
 	converted.isContinuation = sliceIndex < 0 || (c.hasFrame && frame.milliseconds == c.frameMilliseconds && !c.isFirstSlice(units[sliceIndex]))
 	if !converted.isContinuation {
-		c.hasFrame, c.frameMilliseconds = true, frame.milliseconds
+		c.hasFrame, c.isFramingProven, c.frameMilliseconds = true, true, frame.milliseconds
 		converted.isRandomAccess = frame.hasKeyframeFlag && c.isIntraSlice(units[sliceIndex]) || slices.ContainsFunc(units[:sliceIndex+1], c.isRandomAccessUnit)
 		units = c.addFrameHeaders(units, converted.isRandomAccess)
 	}

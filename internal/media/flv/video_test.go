@@ -1,6 +1,9 @@
 package flv
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,4 +18,44 @@ func TestKeyframeFlagCountsOnlyOnAnIntraSlice(t *testing.T) {
 		indicators = append(indicators, packet.IsRandomAccess())
 	}
 	require.Equal(t, []bool{true, false, true}, indicators)
+}
+
+// restartEncoder returns the tags of two encoders with different sizes, and the hashes of their pictures. The second one's
+// sequence header is in Annex B, and precedes the last earlyCount frames of the first.
+func restartEncoder(t *testing.T, convertFirst, convertSecond func([][]byte) [][]byte, earlyCount int) (tags []Tag, expected [][]string) {
+	first, second := encodeTags(t, h264Options+"-bf 0"), encodeTags(t, h264Options+"-bf 0 -s 96x64")
+	expected = [][]string{slices.Concat(hashTags(t, first)[0], hashTags(t, second)[0])}
+	header := replacePayload(*findHeader(second, TypeVideo), prefixStartCodes(longStartCode, listParameterSets(second)))
+	tags, second = reframeVideo(first, convertFirst), reframeVideo(removeHeader(second, TypeVideo), convertSecond)
+	frameIndexes := listFrameIndexes(tags, TypeVideo)
+	tags = slices.Insert(tags, frameIndexes[len(frameIndexes)-1-earlyCount]+1, header)
+	for _, tag := range second {
+		tags = append(tags, Tag{tag.Type, tag.Milliseconds + 3000, tag.Body})
+	}
+	return tags, expected
+}
+
+func TestRestartedEncoderKeepsEveryFrameInAnyFraming(t *testing.T) {
+	framings := map[string]func([][]byte) [][]byte{
+		"lengths": func(units [][]byte) [][]byte { return [][]byte{prefixLengths(4, units...)} },
+		"long":    func(units [][]byte) [][]byte { return [][]byte{prefixStartCodes(longStartCode, units)} },
+		"short":   func(units [][]byte) [][]byte { return [][]byte{prefixStartCodes(longStartCode[1:], units)} },
+	}
+	for firstName, convertFirst := range framings {
+		for secondName, convertSecond := range framings {
+			for _, earlyCount := range []int{0, 20} {
+				runParallel(t, fmt.Sprint(firstName, ",", secondName, ",", earlyCount), func(t *testing.T) {
+					tags, expected := restartEncoder(t, convertFirst, convertSecond, earlyCount)
+					var output bytes.Buffer
+					remuxer := NewRemuxer(&output, func(text string) { t.Error(text) })
+					remuxer.DefersConfiguration = earlyCount > 0
+					for _, tag := range tags {
+						require.NoError(t, remuxer.WriteTag(tag))
+					}
+					require.NoError(t, remuxer.Close())
+					requireEqualFrames(t, expected, output.Bytes())
+				})
+			}
+		}
+	}
 }
