@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -85,16 +86,26 @@ func (c *Client) GetStreamStatus(ctx context.Context, stream string) (status pro
 // protocol.CodeConflict or protocol.CodeOutcomeUnknown if a new session begins during the call, and
 // never affects a later one.
 func (c *Client) EndStream(ctx context.Context, stream string) error {
-	return c.changeStream(ctx, stream, http.MethodPost, "/end")
+	_, err := c.EndStreamWithBacklog(ctx, stream)
+	return err
+}
+
+// EndStreamWithBacklog is EndStream, and returns the age of the backlog that it has cut off, which stays with the
+// publisher. That is 0 unless a connected publisher has reported 1 s or more.
+func (c *Client) EndStreamWithBacklog(ctx context.Context, stream string) (time.Duration, error) {
+	var header http.Header
+	err := c.changeStream(ctx, stream, http.MethodPost, "/end", &header)
+	milliseconds, _ := strconv.ParseInt(header.Get(protocol.CutBacklogHeader), 10, 64) // An absent header gives 0.
+	return time.Duration(milliseconds) * time.Millisecond, err
 }
 
 // DeleteStream is like EndStream, and also permanently deletes the bytes of stream.
 func (c *Client) DeleteStream(ctx context.Context, stream string) error {
-	return c.changeStream(ctx, stream, http.MethodDelete, "")
+	return c.changeStream(ctx, stream, http.MethodDelete, "", nil)
 }
 
 // changeStream makes the request conditional on the current epoch, and thereby idempotent.
-func (c *Client) changeStream(ctx context.Context, stream, method, pathSuffix string) error {
+func (c *Client) changeStream(ctx context.Context, stream, method, pathSuffix string, response any) error {
 	err := protocol.ValidateStreamName(stream)
 	if err != nil {
 		return err
@@ -104,11 +115,11 @@ func (c *Client) changeStream(ctx context.Context, stream, method, pathSuffix st
 	if err != nil {
 		return err
 	}
-	return c.Call(ctx, method, fmt.Sprintf("/v1/streams/%s%s?epoch=%d", stream, pathSuffix, current.Epoch), nil, nil)
+	return c.Call(ctx, method, fmt.Sprintf("/v1/streams/%s%s?epoch=%d", stream, pathSuffix, current.Epoch), nil, response)
 }
 
 // Call makes one request of the HTTP API on the first node that answers. request and response
-// are the JSON bodies, and may be nil. After a retryable failure Call repeats the request on up to
+// are the JSON bodies, and may be nil. An *http.Header as response gets the headers instead. After a retryable failure Call repeats the request on up to
 // two other nodes, so the request must be idempotent. If a request other than GET fails after an
 // attempt that may have taken effect, the error says so, and is never a refusal such as
 // protocol.CodeConflict: see protocol.MarkOutcomeUnknown.
@@ -210,7 +221,9 @@ func (c *caller) takeLink(ctx context.Context) (*dial.Link, error) {
 func (c *caller) exchangeJSON(ctx context.Context, link *dial.Link, method, path string, body []byte, result any) error {
 	defer link.CloseOnTimeout(ctx, callTimeout)()
 	response, err := link.SendRequest(method, path, bytes.NewReader(body)) //nolint:bodyclose // The link owns it.
-	if err == nil && result != nil {
+	if header, isHeader := result.(*http.Header); err == nil && isHeader {
+		*header = response.Header
+	} else if err == nil && result != nil {
 		err = json.NewDecoder(response.Body).Decode(result)
 	}
 	if err == nil {

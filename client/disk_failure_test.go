@@ -1,14 +1,12 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -105,7 +103,7 @@ func TestCrashWithAFullDiskLeavesSentOffsetsToTheOldSession(t *testing.T) {
 				writeText(t, publisher, "c")
 				writeText(t, publisher, "d")
 				directory := crashPublisher(t, publisher)
-				require.ErrorContains(t, publisher.Close(), "discarded 2 bytes")
+				require.ErrorContains(t, publisher.Close(), "the last 2 bytes")
 				for _, text := range committed {
 					cluster.runLocked(func() { cluster.chunks = append(cluster.chunks, protocol.NewChunk(cluster.getEnd(), []byte(text))) })
 				}
@@ -192,64 +190,6 @@ func TestRandomDiskFaultsAndCrashesHideNoGap(t *testing.T) {
 			require.False(t, slices.Contains(isRequired[next:], true), "seed=%d", seed)
 		})
 	}
-}
-
-func TestBacklogOverflowsToDiskWithoutASync(t *testing.T) {
-	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		files, isFailing := newFailingFileSystem(faultFull)
-		files.Sync = func(*os.File) error { panic("an overflow must not sync") }
-		directory, data := filepath.Join(t.TempDir(), "state"), make([]byte, 2*DefaultMaxBufferBytes)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-		cluster.setMode(1, modeRefusing)
-		publisher, err := newPublisher(cluster.getConfig(), "news", PublisherOptions{OverflowDirectory: directory}, files)
-		require.NoError(t, err)
-		defer publisher.Close()
-
-		isFailing.Store(true)
-		writeText(t, publisher, string(data[:DefaultMaxBufferBytes]))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		require.ErrorIs(t, publisher.WriteChunk(ctx, []byte("x"), 0, 0), context.DeadlineExceeded)
-		require.ErrorIs(t, publisher.GetStatus().DiskError, syscall.ENOSPC)
-		isFailing.Store(false)
-		writeText(t, publisher, string(data[DefaultMaxBufferBytes:]))
-		synctest.Wait()
-		require.NoError(t, publisher.GetStatus().DiskError)
-		require.LessOrEqual(t, publisher.store.CountMemoryBytes(), int64(overflowThresholdBytes))
-
-		cluster.setMode(1, modeLive)
-		require.NoError(t, publisher.End(t.Context()))
-		require.Equal(t, 1, publisher.overflow.CountFiles(), "acked files must be closed")
-		for _, chunk := range cluster.chunks {
-			require.True(t, bytes.HasPrefix(data[chunk.Offset:], chunk.Payload), "offset=%d", chunk.Offset)
-		}
-		require.EqualValues(t, len(data), cluster.getEnd())
-		require.NoError(t, publisher.Close())
-		entries, err := os.ReadDir(directory)
-		require.NoError(t, err)
-		require.Empty(t, entries)
-	})
-}
-
-func TestUnusableOverflowDirectoryIsReportedAtTheStart(t *testing.T) {
-	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		publisher := cluster.startPublisher(PublisherOptions{OverflowDirectory: filepath.Join(os.DevNull, "state")})
-		require.ErrorContains(t, publisher.GetStatus().DiskError, "overflow directory")
-		commitText(t, publisher, strings.Repeat("a", 1000))
-	})
-}
-
-func TestExplicitBufferSizeAppliesToMemoryWithoutAUsableOverflowDirectory(t *testing.T) {
-	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		const maxBufferBytes = DefaultMaxBufferBytes + 1<<20
-		cluster.setMode(1, modeRefusing)
-		publisher := cluster.startPublisher(PublisherOptions{OverflowDirectory: filepath.Join(os.DevNull, "state"), MaxBufferBytes: maxBufferBytes})
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		for payload := make([]byte, 1<<20); publisher.WriteChunk(ctx, payload, 0, 0) == nil; {
-		}
-		require.EqualValues(t, maxBufferBytes, publisher.GetStatus().UnackedBytes)
-	})
 }
 
 func TestBroadcastEndsWithoutAnErrorOnAFullDisk(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 // ErrClosed is returned by a Publisher or Reader after Close, and by a write after End.
 var ErrClosed = errors.New("the client is closed")
 
-// ErrUnackedBytes is returned by Publisher.Close if it discards or exports unacked bytes.
+// ErrUnackedBytes is returned by Publisher.Close if unacked bytes remain that no session will resume.
 var ErrUnackedBytes = errors.New("not every byte was acked")
 
 // ErrSpoolDamaged means that a file of a spool directory is corrupt, truncated or missing. A

@@ -10,6 +10,9 @@ var errNetworkChanged = errors.New("the host has changed its network")
 // NotifyNetworkChange replaces every connection at once, and ends the delay before a retry. Call it when
 // the system has changed its default route. Without it, the Publisher first waits for the old connections' silence.
 func (p *Publisher) NotifyNetworkChange() {
+	if predecessor := p.predecessor.Load(); predecessor != nil {
+		predecessor.NotifyNetworkChange()
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.leaveNetwork(errNetworkChanged)

@@ -46,10 +46,13 @@ type Publisher struct {
 	connector *connector // Belongs to maintainConnection.
 	store     spool.Store
 	clock     clock.WriteClock
-	// At most one of spool and overflow is set. It is the disk of store, and diskRequests wakes its worker.
+	// At most one of spool and writeBehind is set. It is the disk of store, and diskRequests wakes its worker.
 	spool        *spool.Spool
-	overflow     *spool.Overflow
+	writeBehind  *spool.WriteBehind
 	diskRequests chan struct{}
+	// syncs serves the spools of options.StateDirectory. predecessor is set while it delivers one of an earlier run.
+	syncs       *spool.DeferredSyncs
+	predecessor atomic.Pointer[Publisher]
 	// maxMemoryBytes blocks writes while that disk is slow or failing.
 	maxMemoryBytes int64
 	// spoolSlot is a mutex that orders the appends to spool.
@@ -67,6 +70,8 @@ type Publisher struct {
 
 	// writeSlot is a mutex that orders writes, End and Close, and can be awaited with a context.
 	writeSlot chan struct{}
+	// isClosed is set by closeStore. writeSlot guards it.
+	isClosed bool
 	// maxChunkBytes is the largest payload so far. It changes only under writeSlot.
 	maxChunkBytes atomic.Uint32
 	// remainingRepeatedBytes are still to be skipped. writeSlot guards it.
@@ -84,6 +89,10 @@ type Publisher struct {
 	recoveredPosition position
 	// isSpooledSessionIdle is set until the first Resume, if the spool had no unacked chunk.
 	isSpooledSessionIdle bool
+	// isRecovering is set until the backlogs of earlier runs in options.StateDirectory are delivered or given up.
+	isRecovering bool
+	// sessionFinishedAt is when the last byte of a recovered session was acked that can take no more.
+	sessionFinishedAt time.Time
 	// hasContinuousInput is set by ExpectContinuousInput. activeAt is the time of that call or of the last ack.
 	hasContinuousInput bool
 	activeAt           time.Time
@@ -95,7 +104,7 @@ type Publisher struct {
 	stalledSince time.Time
 	// receivedPosition is the maximum of the acked position plus the bytes that a node had of the next chunk.
 	receivedPosition position
-	// progressed is closed at the next ack, sync or overflow. It is nil while nobody waits.
+	// progressed is closed at the next ack or change of the disk. It is nil while nobody waits.
 	progressed chan struct{}
 	current    *attempt
 	advisor    bitrate.Advisor
@@ -108,8 +117,8 @@ type Publisher struct {
 	leaveNetwork context.CancelCauseFunc
 }
 
-// NewPublisher starts a session that appends to stream, and replaces its current publisher if it
-// has one. It connects in the background. The caller must call Close.
+// NewPublisher returns a Publisher that appends to stream. Its first byte starts a session, which replaces the
+// stream's current publisher. Until then it only checks the servers and the token, in the background. The caller must call Close.
 func NewPublisher(config Config, stream string, options PublisherOptions) (*Publisher, error) {
 	return newPublisher(config, stream, options, spool.OSFileSystem)
 }
@@ -142,6 +151,8 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 	p.network, p.leaveNetwork = context.WithCancelCause(p.ctx)
 	p.closeStore = sync.OnceValue(func() error {
 		p.writeSlot <- struct{}{}
+		defer p.releaseWriteSlot()
+		p.isClosed = true
 		return p.finalizeStore()
 	})
 	p.workers.Go(func() { p.stop(p.maintainConnection()) })
@@ -149,8 +160,8 @@ func newPublisher(config Config, stream string, options PublisherOptions, files 
 		p.workers.Go(func() { p.stop(p.maintainSpool()) })
 		p.workers.Go(p.persistAcks)
 	}
-	if p.overflow != nil {
-		p.workers.Go(p.maintainOverflow)
+	if p.writeBehind != nil {
+		p.workers.Go(p.followWriteBehind)
 	}
 	if options.Timeout > 0 {
 		p.workers.Go(p.enforceTimeout)
@@ -183,20 +194,21 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	}
 	receivedAt := p.clock.ReadMilliseconds()
 	err := p.acquireWriteSlot(ctx)
-	if err != nil {
+	if err != nil && p.keepsLateWrites() {
+		p.writeSlot <- struct{}{}
+	} else if err != nil {
 		return err
 	}
 	defer p.releaseWriteSlot()
 	// isEnding and writtenPosition change only under both the slot and the mutex.
-	if p.isEnding {
+	if p.isEnding || p.isClosed {
 		return ErrClosed
 	}
 	err = p.waitUntil(ctx, func() bool { return !p.isBufferFull() }, p.options.OnBufferFull)
-	if err != nil {
-		return err
+	if err == nil {
+		err = p.waitUntil(ctx, func() bool { return !p.isBacklogFull() }, nil)
 	}
-	err = p.waitUntil(ctx, func() bool { return !p.isBacklogFull() }, nil)
-	if err != nil {
+	if err != nil && !p.keepsLateWrites() {
 		return err
 	}
 	chunk := protocol.NewChunk(p.writtenPosition, p.skipRepeatedBytes(payload))
@@ -219,7 +231,15 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	p.storeChunk(chunk)
 	p.maxChunkBytes.Store(max(p.maxChunkBytes.Load(), chunk.Length))
 	p.recordWrite(chunk)
+	if p.writeBehind != nil {
+		p.writeBehind.WaitForChunks(maxSpoolWait)
+	}
 	return nil
+}
+
+// keepsLateWrites reports that the Publisher has stopped, and still takes chunks for the export of Close.
+func (p *Publisher) keepsLateWrites() bool {
+	return p.options.hooks.KeepsLateWrites && p.writeBehind != nil && p.Err() != nil
 }
 
 // Flush waits until every byte written before the call is acked.
@@ -227,10 +247,10 @@ func (p *Publisher) Flush(ctx context.Context) error {
 	p.mutex.Lock()
 	target := p.writtenPosition
 	p.mutex.Unlock()
-	return p.waitUntil(ctx, func() bool { return p.session.AckedPosition >= target }, nil)
+	return p.waitUntil(ctx, func() bool { return p.session.AckedPosition >= target && !p.isRecovering }, nil)
 }
 
-// End waits until every byte is acked and the stream is ended.
+// End waits until every byte is acked and the stream is ended. A Publisher that has had no byte ends nothing.
 func (p *Publisher) End(ctx context.Context) error {
 	err := p.acquireWriteSlot(ctx)
 	if err == nil {
@@ -249,8 +269,9 @@ func (p *Publisher) End(ctx context.Context) error {
 }
 
 // Close disconnects without ending the stream. It returns nil only if every byte is acked, or is
-// in a spool directory from which the session can resume. Without a spool it discards unacked bytes
-// and returns ErrUnackedBytes, so call End or Flush first.
+// in a spool directory from which the session can resume. Otherwise it returns ErrUnackedBytes, so call
+// End or Flush first. With a state directory it exports the unacked bytes, and the error names the files. Those that
+// no directory holds stay available from ListUnackedPayloads.
 //
 // After session_replaced, stream_ended or ErrSpoolDamaged the session cannot resume. Close then does
 // what ExportSpool does, and names the files in an error that wraps ErrUnackedBytes. After data_loss,
@@ -291,7 +312,7 @@ func (p *Publisher) acquireWriteSlot(ctx context.Context) error {
 
 func (p *Publisher) releaseWriteSlot() { <-p.writeSlot }
 
-// waitUntil evaluates isSatisfied under the mutex after each ack, sync or overflow. It calls onBlock, if not nil,
+// waitUntil evaluates isSatisfied under the mutex after each ack or change of the disk. It calls onBlock, if not nil,
 // before it first blocks.
 func (p *Publisher) waitUntil(ctx context.Context, isSatisfied func() bool, onBlock func()) error {
 	for {

@@ -24,8 +24,11 @@ func (p *Publisher) recordWrite(chunk protocol.Chunk) {
 	}
 	p.writtenPosition = end
 	p.updateSendablePosition()
-	if p.spool != nil || p.overflow != nil && p.store.CountMemoryBytes() > overflowThresholdBytes {
+	if p.spool != nil {
 		sendWakeup(p.diskRequests)
+	}
+	if !p.session.HasResumed { // waitForInput may wait.
+		p.wakeWaiters()
 	}
 	if last := len(p.writeMarks) - 1; last >= 0 && now.Sub(p.writeMarks[last].writtenAt) < writeMarkInterval {
 		p.writeMarks[last].end = end
@@ -42,9 +45,7 @@ func (p *Publisher) enforceTimeout() {
 		return cmp.Or(p.stalledSince, time.Now())
 	}
 	defer watchTimeout(p.options.Timeout, getStallStart, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.stop(newNoProgressError(p.options.Timeout, p.status.LastError))
+		p.stop(newNoProgressError(p.options.Timeout, p.GetStatus().LastError))
 	})()
 	<-p.Done()
 }

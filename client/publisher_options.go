@@ -23,10 +23,12 @@ type PublisherOptions struct {
 	// written again. That includes the last finished upload, so a repetition stores nothing, and fails if the
 	// stream has had another session since. NewPublisher reads the whole file, to identify it.
 	Input *io.SectionReader
-	// OverflowDirectory, if set, holds the oldest chunks of a backlog above 32 MiB. Nothing there is
-	// synced or outlives the Publisher, and any number may share it. It excludes SpoolDirectory.
-	// If it cannot be written at the start, a MaxBufferBytes that is not 0 applies to memory.
-	OverflowDirectory string
+	// StateDirectory, if set, gets a spool of this Publisher alone, for which no send waits. Any number may share it.
+	// Close exports what is unacked. After a crash, the next Publisher of the stream with one of the same Config.Servers
+	// delivers it before its own input, or exports it. A power loss erases about the last 2 s. If the directory
+	// cannot be written at the start, a MaxBufferBytes that is not 0 applies to memory. With SpoolDirectory or Input,
+	// the Publisher only reports what earlier ones have left there.
+	StateDirectory string
 	// IsLive says that the input cannot be read again. The Publisher then retries until Timeout what it
 	// otherwise takes for a wrong configuration before its first connection: an untrusted certificate,
 	// the absence of all Config.Interfaces, and the refusal of a token from Config.GetToken.
@@ -55,10 +57,15 @@ type PublisherOptions struct {
 	OnDisconnect func(error)
 	// OnBufferFull reports a write that blocks at MaxBufferBytes.
 	OnBufferFull func()
+	// OnWarning reports the files of earlier Publishers in StateDirectory, and what becomes of them. The default is slog.Warn.
+	OnWarning func(text string)
 
 	hooks clienthooks.Hooks
+	// isPredecessor marks a Publisher that only delivers its spool.
+	isPredecessor bool
 }
 
 func init() {
 	clienthooks.AttachHooks = func(options any, hooks clienthooks.Hooks) { options.(*PublisherOptions).hooks = hooks }
+	clienthooks.StopPublisher = func(publisher any, cause error) { publisher.(*Publisher).stop(cause) }
 }

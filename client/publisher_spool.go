@@ -94,7 +94,7 @@ func (p *Publisher) maintainSpool() error {
 				return err
 			}
 			// Only a chunk to write can show that the disk works again.
-			for err := clock.Wait(p.ctx, diskRetryInterval); err != nil || p.store.CountMemoryBytes() == 0; err = p.waitForDiskRequest() {
+			for err := clock.Wait(p.ctx, spool.RetryInterval); err != nil || p.store.CountMemoryBytes() == 0; err = p.waitForDiskRequest() {
 				if err != nil {
 					return err
 				}
@@ -174,7 +174,7 @@ func (p *Publisher) finalizeSpool() error {
 	if err != nil {
 		err = p.restoreSpool()
 	}
-	discardError := p.describeDiscardedBytes(p.store.CountMemoryBytes())
+	discardError := p.describeUndeliveredBytes()
 	if isSessionRefused(p.Err()) || errors.Is(p.Err(), ErrSpoolDamaged) {
 		return errors.Join(discardError, abandonSpool(p.spool))
 	}
@@ -190,9 +190,10 @@ func (p *Publisher) finalizeSpool() error {
 	return errors.Join(discardError, err, p.spool.SaveSession(session), p.spool.GetWriteError(), p.spool.Close(false))
 }
 
-// abandonSpool returns an error that describes the export, unless every byte was acked.
-func abandonSpool(abandoned *spool.Spool) error {
-	export, err := abandoned.ExportAndClose()
+func abandonSpool(abandoned *spool.Spool) error { return describeExport(abandoned.ExportAndClose()) }
+
+// describeExport adds the description of export to err, unless every byte was acked.
+func describeExport(export spool.Export, err error) error {
 	if export.Bytes+export.LostBytes > 0 {
 		err = errors.Join(fmt.Errorf("%w: %v", ErrUnackedBytes, SpoolExport(export)), err)
 	}
@@ -203,6 +204,9 @@ func abandonSpool(abandoned *spool.Spool) error {
 
 // saveSession stops the Publisher on failure: nothing that depends on the state may be sent.
 func (p *Publisher) saveSession() error {
+	if p.writeBehind != nil {
+		p.writeBehind.ReleaseChunks(p.session)
+	}
 	if p.spool == nil {
 		return nil
 	}

@@ -45,7 +45,7 @@ type PublisherStatus struct {
 	Paths []PathStatus
 	// LastError is the latest failure since the last progress, or nil.
 	LastError error
-	// DiskError is set while the spool or overflow directory cannot be written. The Publisher then
+	// DiskError is set while the spool or state directory cannot be written. The Publisher then
 	// keeps up to DefaultMaxBufferBytes in memory, and tries the directory again every second.
 	DiskError error
 	// HasSpoolGap reports that the previous Publisher of the spool directory stopped with a DiskError,
@@ -56,8 +56,21 @@ type PublisherStatus struct {
 	RecoveredBytes, RepeatedBytes int64
 }
 
-// GetStatus returns the current state.
+// GetStatus returns the current state. It includes the backlog of an earlier run while that is being delivered.
 func (p *Publisher) GetStatus() PublisherStatus {
+	own := p.getOwnStatus()
+	predecessor := p.predecessor.Load()
+	if predecessor == nil {
+		return own
+	}
+	status := predecessor.getOwnStatus()
+	status.AckedBytes, status.UnackedBytes = status.AckedBytes+own.AckedBytes, status.UnackedBytes+own.UnackedBytes
+	status.IsBufferFull, status.IsBacklogFull, status.DiskError = own.IsBufferFull, own.IsBacklogFull, own.DiskError
+	status.HasSpoolGap, status.RecoveredBytes = false, 0
+	return status
+}
+
+func (p *Publisher) getOwnStatus() PublisherStatus {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	status := p.status

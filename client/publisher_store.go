@@ -2,40 +2,30 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"time"
+	"log/slog"
 
-	"github.com/covey-live/baton/client/internal/clock"
 	"github.com/covey-live/baton/client/internal/spool"
 	"github.com/covey-live/baton/protocol"
 )
 
-// overflowThresholdBytes leaves half of the memory, 45 s of a 6 Mbps stream, for a slow or full disk.
-const overflowThresholdBytes = DefaultMaxBufferBytes / 2
-
 type position = spool.Position
-
-// diskRetryInterval paces the attempts to write a directory that has failed.
-const diskRetryInterval = time.Second
 
 func (p *Publisher) openStore(files spool.FileSystem) error {
 	options, defaultBytes := &p.options, int64(DefaultMaxSpoolBytes)
 	p.diskRequests, p.maxMemoryBytes = make(chan struct{}, 1), DefaultMaxBufferBytes
+	p.syncs, p.isRecovering = spool.NewDeferredSyncs(files), options.StateDirectory != ""
+	if options.OnWarning == nil {
+		options.OnWarning = func(text string) { slog.Warn(text) }
+	}
 	switch {
-	case options.SpoolDirectory != "" && options.OverflowDirectory != "":
-		return errors.New("a publisher has either a spool directory or an overflow directory")
 	case options.SpoolDirectory != "":
 		err := p.openSpool(files)
 		if err != nil {
 			return fmt.Errorf("open spool directory %q: %w", options.SpoolDirectory, err)
 		}
-	case options.OverflowDirectory != "":
-		p.overflow = spool.NewOverflow(files, options.OverflowDirectory)
-		p.store.Disk, p.status.DiskError = p.overflow, p.overflow.CheckDirectory()
-		if p.status.DiskError != nil { // A host with a read-only filesystem has only memory for an explicit size.
-			p.maxMemoryBytes = max(p.maxMemoryBytes, options.MaxBufferBytes)
-		}
+	case options.StateDirectory != "" && options.Input == nil:
+		p.startWriteBehind()
 	default:
 		defaultBytes = DefaultMaxBufferBytes
 	}
@@ -63,46 +53,33 @@ func (p *Publisher) waitForDiskRequest() error {
 	return p.Err()
 }
 
-// maintainOverflow moves the oldest chunks to disk. The newest, which a live stream sends, never wait for it.
-func (p *Publisher) maintainOverflow() {
-	for p.waitForDiskRequest() == nil {
-		for p.store.CountMemoryBytes() > overflowThresholdBytes && p.Err() == nil {
-			oldest, found := p.store.FindInMemory(0)
-			if !found {
-				break
-			}
-			err := p.overflow.AppendChunk(oldest)
-			if err == nil {
-				p.store.DropFromMemory(oldest.End())
-			}
-			p.mutex.Lock()
-			p.status.DiskError = err
-			p.wakeWaiters()
-			p.mutex.Unlock()
-			if err != nil {
-				_ = clock.Wait(p.ctx, diskRetryInterval) // The loop checks the same error.
-			}
-		}
-	}
-}
-
 // finalizeStore keeps the session only if it can resume. The workers and writes must have stopped.
 func (p *Publisher) finalizeStore() error {
 	if p.spool != nil {
 		return p.finalizeSpool()
 	}
-	if p.overflow != nil {
-		p.overflow.CloseFiles()
+	if p.writeBehind != nil {
+		return p.finalizeWriteBehind()
 	}
-	return p.describeDiscardedBytes(p.countUnackedBytes())
+	return p.describeUndeliveredBytes()
 }
 
-// describeDiscardedBytes returns the error for the last byteCount bytes written, or nil if that is 0.
-func (p *Publisher) describeDiscardedBytes(byteCount int64) error {
+// describeUndeliveredBytes returns the error for the unacked bytes in memory, or nil if there are none.
+func (p *Publisher) describeUndeliveredBytes() error {
+	byteCount := p.store.CountMemoryBytes()
 	if byteCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: discarded %d bytes after acked_offset=%d", ErrUnackedBytes, byteCount, p.session.AckedOffset)
+	return fmt.Errorf("%w: the last %d bytes after acked_offset=%d are in no spool", ErrUnackedBytes, byteCount, p.session.AckedOffset)
+}
+
+// ListUnackedPayloads returns the unacked chunks that are in memory, in order. After Close, those are all that no
+// directory holds. A prefix of them may be committed, because an ack can be lost. The caller must not modify them.
+func (p *Publisher) ListUnackedPayloads() (payloads [][]byte) {
+	for chunk, found := p.store.FindInMemory(0); found; chunk, found = p.store.FindInMemory(chunk.End()) {
+		payloads = append(payloads, chunk.Payload)
+	}
+	return payloads
 }
 
 // The remaining methods require the mutex.

@@ -214,6 +214,6 @@ func TestCloseReportsDiscardedBytes(t *testing.T) {
 		commitText(t, publisher, "a")
 		cluster.setMode(1, modeRefusing)
 		writeText(t, publisher, "bc")
-		require.ErrorContains(t, publisher.Close(), "discarded 2 bytes after acked_offset=1")
+		require.ErrorContains(t, publisher.Close(), "the last 2 bytes after acked_offset=1")
 	})
 }

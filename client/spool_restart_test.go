@@ -189,7 +189,7 @@ func TestDiskThatRecordsNoBypassStopsThePublisher(t *testing.T) {
 		writeText(t, publisher, "b")
 		<-publisher.Done()
 		require.ErrorIs(t, publisher.Err(), syscall.EROFS)
-		require.ErrorContains(t, publisher.Close(), "discarded 1 bytes")
+		require.ErrorContains(t, publisher.Close(), "the last 1 bytes")
 	})
 }
 

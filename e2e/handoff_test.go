@@ -94,7 +94,9 @@ func TestNodeWithoutQuorumRefusesAndCommitsNothing(t *testing.T) {
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(<-refusals))
 	require.Less(t, time.Since(start), 2*time.Second, "time until the refusal")
 	publisher.Close()
-	cluster.startClient(isolated, "publish", "other", "--timeout", "5s").requireFailure("no_quorum")
+	command := cluster.startClient(isolated, "publish", "other", "--timeout", "5s")
+	command.writeInput([]byte("a"))
+	command.requireFailure("no_quorum")
 	require.ErrorContains(t, connected.Flush(t.Context()), "no_quorum")
 	for _, path := range []string{"/readyz", "/v1/streams/news"} {
 		code, body := cluster.sendRequest(isolated[0], http.MethodGet, path)

@@ -39,8 +39,8 @@ func TestIdlePublisherStaysConnected(t *testing.T) {
 	})
 	cluster.runSubtest("no encoder", func(_ *testing.T, c testCluster) {
 		agent, _ := c.startAgent(c.Nodes, "empty", "rtmp")
-		c.waitForStream(c.Nodes[0], "empty", isDisconnected)
 		stopAgent(agent)
+		c.startClient(c.Nodes, "status", "empty").requireFailure("not_found")
 	})
 	cluster.runSubtest("pipe", func(t *testing.T, c testCluster) {
 		input, publisher := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 60, 25)), c.startClient(c.Nodes, "publish", "pipe")

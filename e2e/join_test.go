@@ -182,11 +182,12 @@ func TestBondedPublisherSurvivesFailingConnectionsBehindALoadBalancer(t *testing
 	}, "news", client.PublisherOptions{Timeout: waitTimeout})
 	require.NoError(t, err)
 	defer publisher.Close()
+	data := generateRandomBytes(20_000_000)
+	require.NoError(t, publisher.WriteChunk(t.Context(), data[:1], 0, 0))
 	waitUntil(t, "both paths have joined", func() bool {
 		return !slices.ContainsFunc(publisher.GetStatus().Paths, func(path client.PathStatus) bool { return path.ConnectionCount == 0 })
 	})
-	data := generateRandomBytes(20_000_000)
-	for payload := range slices.Chunk(data, 70_001) {
+	for payload := range slices.Chunk(data[1:], 70_001) {
 		require.NoError(t, publisher.WriteChunk(t.Context(), payload, 0, 0))
 	}
 	require.NoError(t, publisher.End(t.Context()))

@@ -53,7 +53,7 @@ func measureLiveDelays(b *testing.B, link modem, isLiveFirst bool) (samples []de
 	config.DialUDP = func(ctx context.Context, address string) (net.Conn, error) {
 		return network.encoder.DialContext(ctx, "udp", address)
 	}
-	publisher, err := client.NewPublisher(config, "news", client.PublisherOptions{LiveFirst: isLiveFirst, OverflowDirectory: b.TempDir()})
+	publisher, err := client.NewPublisher(config, "news", client.PublisherOptions{LiveFirst: isLiveFirst, StateDirectory: b.TempDir()})
 	require.NoError(b, err)
 	defer publisher.Close()
 	profile, err := synthetic.ParseProfile("6Mbps")

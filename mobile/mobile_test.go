@@ -109,6 +109,17 @@ func TestEndTimesOutAndCloseReturnsWhileAWriteBlocks(t *testing.T) {
 	require.True(t, publisher.GetStatus().Stopped)
 }
 
+func TestCloseHandsUndeliveredFramesToTheCaller(t *testing.T) {
+	const frameCount = 50
+	publisher, err := Start(createOfflineConfig(t))
+	require.NoError(t, err)
+	for index := range int64(frameCount) {
+		require.NoError(t, publisher.WriteAudio(adtsFrame, 21_333*index))
+	}
+	require.ErrorIs(t, publisher.Close(), client.ErrUnackedBytes)
+	require.Equal(t, frameCount, bytes.Count(publisher.GetUnackedBytes(), adtsFrame))
+}
+
 func TestRecommendationLeavesRoomForAudioAndTheContainer(t *testing.T) {
 	config := NewConfig()
 	for total, expected := range map[int64]int64{0: 4_000_000, 9_000_000: 4_000_000, 2_278_000: 2_000_000, 200_000: 100_000} {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +26,8 @@ type Publisher struct {
 	lastWarning atomic.Pointer[string]
 }
 
-// Start replaces the stream's current publisher. It connects in the background, so it also works
-// offline. The caller must call Close.
+// Start returns a Publisher whose first frame replaces the stream's current publisher. It connects in the
+// background, so it also works offline. The caller must call Close.
 func Start(config *Config) (*Publisher, error) {
 	err := config.validate()
 	if err != nil {
@@ -106,12 +107,18 @@ func (p *Publisher) End(timeoutMilliseconds int64) error {
 }
 
 // Close disconnects without ending the stream, and makes blocked calls fail. It returns an error unless
-// every frame is acked, or is in a spool from which the broadcast can resume.
+// every frame is acked, or is in a spool from which the broadcast can resume. See GetUnackedBytes for the rest.
 func (p *Publisher) Close() error {
 	// The writer may hold the first frames. A full buffer, which would block them, stops the wait.
 	const maxWait = time.Second
 	defer time.AfterFunc(maxWait, func() { _ = p.publisher.Close() }).Stop() // The call below gets the same result.
 	return errors.Join(p.closeWriter(), p.publisher.Close())
+}
+
+// GetUnackedBytes returns the unacked MPEG-TS in memory. After Close, that is all that no spool holds: save it as
+// a file. A prefix of it may be committed.
+func (p *Publisher) GetUnackedBytes() []byte {
+	return slices.Concat(p.publisher.ListUnackedPayloads()...)
 }
 
 // ExportSpool abandons the broadcast in a spool directory, and moves its unacked bytes to files there.

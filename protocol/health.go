@@ -31,6 +31,10 @@ type PublisherHealth struct {
 	Address string `json:"address,omitempty" cbor:"-"`
 }
 
+// CutBacklogHeader is in the reply to an end that has cut off a publisher with a reported backlog of 1 s or more.
+// Its value is the age of the oldest unacked byte, in milliseconds.
+const CutBacklogHeader = "Baton-Cut-Backlog-Ms"
+
 // ConnectionStatus describes one connection that became the publisher of a stream.
 type ConnectionStatus struct {
 	Epoch Epoch  `json:"epoch"`

@@ -330,6 +330,7 @@ run_shell("mount -t tmpfs tmpfs /dev/shm")
 data_directory = tempfile.mkdtemp(prefix="baton-delay-", dir="/dev/shm")
 arguments.output_directory = arguments.output_directory or data_directory
 os.makedirs(arguments.output_directory, exist_ok=True)
+os.environ["XDG_STATE_HOME"] = arguments.output_directory
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 try:
     create_network()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -9,11 +10,23 @@ import (
 )
 
 func newEndCommand() *cobra.Command {
-	return bindStreamAction(client.EndStream, &cobra.Command{
+	command := &cobra.Command{
 		Use:     "end STREAM",
 		Short:   "End a stream, disconnecting its publisher if it has one",
 		Example: "  baton end news",
-	})
+	}
+	return bindStreamAction(func(ctx context.Context, config client.Config, stream string) error {
+		cluster, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		backlog, err := cluster.EndStreamWithBacklog(ctx, stream)
+		if backlog > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: the end cut off a backlog of %.1f s, which is not in the stream; `baton publish` moves it to a file on the publisher's machine\n", backlog.Seconds())
+		}
+		return err
+	}, command)
 }
 
 // bindStreamAction makes command run action on the stream that its only argument names.

@@ -19,6 +19,8 @@ const (
 	inputBufferBytes = 256 << 10
 	// inputEndTimeout lets an encoder that got the same interrupt write its last frames.
 	inputEndTimeout = 2 * time.Second
+	// pendingReadTimeout lets a read that has taken bytes return them after the publisher has stopped.
+	pendingReadTimeout = 100 * time.Millisecond
 	// maxDrainBytes after inputEndTimeout end an input that never makes the reader wait. They exceed the
 	// largest pipe buffer plus the frames that an encoder holds.
 	maxDrainBytes = 16 << 20
@@ -63,6 +65,9 @@ func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
 	var isDraining atomic.Bool
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(inputEndTimeout, func() { isDraining.Store(true) }) })()
 	for remainingWait, drainedBytes := inputEndTimeout, 0; drainedBytes < maxDrainBytes; {
+		if errors.Is(context.Cause(ctx), errPublisherStopped) {
+			return errPublisherStopped
+		}
 		go func() {
 			count, err := input.Read(buffer)
 			results <- readResult{count, err}
@@ -72,7 +77,7 @@ func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
 		case result = <-results:
 		case <-ctx.Done():
 			if errors.Is(context.Cause(ctx), errPublisherStopped) {
-				return errPublisherStopped
+				remainingWait = pendingReadTimeout
 			}
 			startedAt := time.Now()
 			select {

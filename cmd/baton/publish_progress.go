@@ -69,6 +69,14 @@ func reportRecovery(output io.Writer, status client.PublisherStatus) {
 	}
 }
 
+// printLine replaces the status line of a terminal.
+func printLine(output io.Writer, format string, arguments ...any) {
+	if isTerminal(output) {
+		format = eraseTerminalLine + format
+	}
+	fmt.Fprintf(output, format+"\n", arguments...)
+}
+
 // countWrappedRows returns the number of terminal rows that line takes after its first.
 func countWrappedRows(output io.Writer, line string) int {
 	if descriptor, found := findTerminal(output); found {

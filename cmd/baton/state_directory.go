@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -23,7 +24,7 @@ func findStateDirectory() string {
 		base = filepath.Join(base, ".local", "state")
 	}
 	if err != nil {
-		return os.TempDir()
+		return filepath.Join(os.TempDir(), fmt.Sprint("baton-", os.Geteuid()))
 	}
 	return filepath.Join(base, "baton")
 }

@@ -1,4 +1,4 @@
-// Package clienthooks lets the benchmark observe events that are no part of the client package's API.
+// Package clienthooks gives the benchmark and the command options that are no part of the client package's API.
 package clienthooks
 
 import "github.com/covey-live/baton/protocol"
@@ -9,7 +9,13 @@ type Hooks struct {
 	OnAttempt func()
 	// OnSend reports a chunk before an attempt sends its first byte. It must not call the Publisher.
 	OnSend func(protocol.ChunkHeader)
+	// KeepsLateWrites makes a stopped Publisher with a spool in its state directory take writes until Close, which
+	// exports them. They ignore the buffer's size, so the caller must stop its input at Done.
+	KeepsLateWrites bool
 }
 
 // AttachHooks takes a *client.PublisherOptions. Package client sets it.
 var AttachHooks func(options any, hooks Hooks)
+
+// StopPublisher stops a *client.Publisher with cause, and leaves its buffer to Close. Package client sets it.
+var StopPublisher func(publisher any, cause error)

@@ -26,8 +26,8 @@ const (
 	IdleTimeout = protocol.EncoderIdleTimeout
 	// shutdownTimeout lets an encoder that stops together with a listener deliver its last frames.
 	shutdownTimeout = 2 * time.Second
-	// maxShutdownTimeout limits the extension of shutdownTimeout by a backlog, which is checked every backlogPollInterval.
-	maxShutdownTimeout, backlogPollInterval = 20 * time.Second, 100 * time.Millisecond
+	// A backlog extends shutdownTimeout, and is checked every backlogPollInterval.
+	backlogPollInterval = 100 * time.Millisecond
 )
 
 var (
@@ -111,14 +111,14 @@ func ReportDiscard(handler Handler, request Request, byteCount int64) {
 
 // BacklogMonitor is a Handler that lets an encoder deliver its backlog after the listener has stopped.
 type BacklogMonitor interface {
-	// HasBacklog reports whether the encoder has produced input that has not arrived yet.
-	HasBacklog() bool
+	// HasBacklog reports whether the encoder is still delivering input that it produced before stoppedAt.
+	HasBacklog(stoppedAt time.Time) bool
 }
 
 // HasBacklog is false unless handler is a BacklogMonitor.
-func HasBacklog(handler Handler) bool {
+func HasBacklog(handler Handler, stoppedAt time.Time) bool {
 	monitor, isMonitor := handler.(BacklogMonitor)
-	return isMonitor && monitor.HasBacklog()
+	return isMonitor && monitor.HasBacklog(stoppedAt)
 }
 
 // Handler decides where connections publish. It is safe for concurrent use.
@@ -154,16 +154,16 @@ func NewConnectionContext(listenerContext context.Context, handler Handler) (ctx
 	}
 }
 
-// waitForShutdownTimeout returns after shutdownTimeout without a backlog, after maxShutdownTimeout, or at the end of ctx.
+// waitForShutdownTimeout returns after shutdownTimeout without a backlog, or at the end of ctx.
 func waitForShutdownTimeout(ctx context.Context, handler Handler) {
 	startTime := time.Now()
-	for backlogTime := startTime; time.Since(backlogTime) < shutdownTimeout && time.Since(startTime) < maxShutdownTimeout; {
+	for backlogTime := startTime; time.Since(backlogTime) < shutdownTimeout; {
 		select {
 		case <-time.After(backlogPollInterval):
 		case <-ctx.Done():
 			return
 		}
-		if HasBacklog(handler) {
+		if HasBacklog(handler, startTime) {
 			backlogTime = time.Now()
 		}
 	}

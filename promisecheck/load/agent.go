@@ -63,7 +63,7 @@ func (a *actor) buildClientEnvironment() []string {
 	for _, index := range a.random.Perm(len(a.Cluster.Nodes)) {
 		urls = append(urls, a.Cluster.Nodes[index].URL)
 	}
-	return []string{"GOMAXPROCS=2", "BATON_SERVER=" + strings.Join(urls, ","), "BATON_TOKEN=" + a.Cluster.Token, "BATON_CA_FILE=" + a.Cluster.CAFile}
+	return []string{"GOMAXPROCS=2", "BATON_SERVER=" + strings.Join(urls, ","), "BATON_TOKEN=" + a.Cluster.Token, "BATON_CA_FILE=" + a.Cluster.CAFile, "STATE_DIRECTORY=" + a.Directory}
 }
 
 func (a *actor) writeInput(ctx context.Context, writer *os.File, run *history.AgentRun) {

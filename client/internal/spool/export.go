@@ -77,7 +77,7 @@ func (e *exporter) exportFiles() error {
 	_ = e.writeFile.Close() // Windows cannot rename an open file.
 	e.closeReadFile()
 	for _, start := range e.damagedStarts {
-		path := e.getPath(fmt.Sprintf("damaged-%d-%d.records", start, rand.Uint32()))
+		path := e.getPath(fmt.Sprintf(damagedPrefix+"%d-%d.records", start, rand.Uint32()))
 		err := e.files.renameFile(e.getFilePath(start), path)
 		if err != nil {
 			return err
@@ -119,7 +119,7 @@ func (e *exporter) exportRecord(record chunkRecord) (err error) {
 			return closeErr
 		}
 		offset := e.session.AckedOffset + (record.Offset - e.session.AckedPosition)
-		e.output, err = os.CreateTemp(e.directory, fmt.Sprintf("unacked-%d-*.bin", offset))
+		e.output, err = os.CreateTemp(e.directory, fmt.Sprintf(exportPrefix+"%d-*.bin", offset))
 		if err != nil {
 			return err
 		}

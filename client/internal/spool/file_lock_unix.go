@@ -4,6 +4,7 @@ package spool
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 )
@@ -32,15 +33,14 @@ func closeLockedFile(file *os.File) error {
 	return errors.Join(syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
 }
 
-// createUnnamedFile returns a new file that is deleted when it is closed or the process ends.
-func createUnnamedFile(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+// checkOwner refuses a directory of another user, who could add a spool to it.
+func checkOwner(directory string) error {
+	info, err := os.Stat(directory)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	err = os.Remove(path)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
+	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
+		return fmt.Errorf("%q belongs to uid=%d, expected %d", directory, owner, os.Geteuid())
 	}
-	return file, nil
+	return nil
 }

@@ -32,7 +32,5 @@ func isFileLocked(err error) bool {
 
 func closeLockedFile(file *os.File) error { return file.Close() }
 
-// createUnnamedFile returns a new file that is deleted when it is closed or the process ends.
-func createUnnamedFile(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL|windows.O_FILE_FLAG_DELETE_ON_CLOSE, 0o600)
-}
+// checkOwner relies on the access list that a directory inherits from the user's profile.
+func checkOwner(string) error { return nil }

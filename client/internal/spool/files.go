@@ -39,8 +39,8 @@ func retryWhileLocked(operation func() error) error {
 	return retryOperation(fileLockTimeout, isFileLocked, operation)
 }
 
-func lockDirectory(directory string) (lockFile *os.File, err error) {
-	err = retryOperation(directoryLockTimeout, isLockHeld, func() error {
+func lockDirectory(directory string, timeout time.Duration) (lockFile *os.File, err error) {
+	err = retryOperation(timeout, isLockHeld, func() error {
 		lockFile, err = openLockedFile(filepath.Join(directory, lockFileName))
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/covey-live/baton/client/internal/clock"
 )
@@ -25,7 +26,11 @@ func OpenForInput(files FileSystem, directory, stream string, input *io.SectionR
 	if err != nil {
 		return nil, err
 	}
-	lockFile, err := lockDirectory(directory)
+	return openWithLockTimeout(files, directory, stream, input, directoryLockTimeout)
+}
+
+func openWithLockTimeout(files FileSystem, directory, stream string, input *io.SectionReader, lockTimeout time.Duration) (*Spool, error) {
+	lockFile, err := lockDirectory(directory, lockTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
 	}
@@ -149,6 +154,7 @@ func (s *Spool) recoverLastFile() error {
 			break
 		}
 		validEnd, s.end, s.writeFileBytes = record.End(), max(s.end, record.End()), index+record.getSize()
+		s.recoveredWriteTime = time.UnixMilli(record.Time)
 	}
 	if isUnreadable { // No record proves where the file ends, so it has at least one more byte.
 		s.end = max(s.end, validEnd+1)

@@ -1,5 +1,5 @@
-// Package spool holds the unacked chunks of a publisher: in memory (Store), on disk until the process
-// ends (Overflow), and on disk across restarts (Spool).
+// Package spool holds the unacked chunks of a publisher: in memory (Store), and on disk across restarts
+// (Spool), either before they are sent or behind that (WriteBehind).
 package spool
 
 import (
@@ -44,6 +44,8 @@ const (
 	AckedFileName     = "acked"
 	timesFileName     = "times"
 	chunkFileFormat   = "%020d.chunks"
+	exportPrefix      = "unacked-"
+	damagedPrefix     = "damaged-"
 	// ChunkFileBytes is the size at which the next file starts: 5.6 s of a 6 Mbps stream.
 	ChunkFileBytes = 4 << 20
 )
@@ -63,6 +65,9 @@ type Spool struct {
 
 	// HasGap reports that the previous process stopped with HasUnspooledChunks.
 	HasGap bool
+
+	// recoveredWriteTime is that of the last record of an earlier process.
+	recoveredWriteTime time.Time
 
 	// writeFileBytes belongs to AppendChunk.
 	writeFileBytes int64
@@ -89,6 +94,8 @@ type Spool struct {
 	readFileStart, readPosition Position
 }
 
+// AppendChunk takes the chunk after the previous one, or a later one if all before it are released. One call
+// may run concurrently with one call of ReadChunk or ReleaseChunks.
 func (s *Spool) AppendChunk(chunk protocol.Chunk) error {
 	err := s.GetWriteError()
 	if err != nil {

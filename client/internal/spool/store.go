@@ -36,10 +36,8 @@ func (s *Session) Reset() {
 	*s = Session{Attempt: s.Attempt, AckedPosition: s.AckedPosition, HasUnspooledChunks: s.HasUnspooledChunks, Input: s.Input}
 }
 
-// diskQueue holds chunks on disk. One AppendChunk call may run concurrently with one call of the other methods.
+// diskQueue holds the chunks that have left memory.
 type diskQueue interface {
-	// AppendChunk takes the chunk after the previous one, or a later one if all before it are released.
-	AppendChunk(chunk protocol.Chunk) error
 	ReadChunk(start Position) (protocol.Chunk, error)
 	// ReleaseChunks allows the queue to drop the chunks below session.AckedPosition.
 	ReleaseChunks(session Session)
@@ -106,6 +104,17 @@ func (s *Store) DropFromMemory(end Position) {
 	count := s.countChunksBelow(end)
 	clear(s.chunks[:count])
 	s.chunks = s.chunks[count:]
+}
+
+// LimitMemory drops the oldest chunks below end while memory has over maxBytes, and reports whether it did.
+func (s *Store) LimitMemory(maxBytes int64, end Position) bool {
+	oldest, found := s.FindInMemory(0)
+	excessBytes := s.CountMemoryBytes() - maxBytes
+	if !found || excessBytes <= 0 {
+		return false
+	}
+	s.DropFromMemory(min(end, oldest.Offset+Position(excessBytes)))
+	return true
 }
 
 func (s *Store) countChunksBelow(end Position) int {

@@ -32,6 +32,9 @@ const (
 	pollInterval    = 10 * time.Millisecond
 	// maxPriorSilence is how much of silenceTimeout may precede the new connection.
 	maxPriorSilence = silenceTimeout / 2
+	// minBacklogTimeout is how long after a stop a saturated link counts as a backlog whatever its timestamps, which cannot
+	// show what the encoder had queued before it connected. Later, they must be before the stop, and advance within this time.
+	minBacklogTimeout = 18 * time.Second
 	// addressTimeout covers the exit of a killed agent, which holds its port until then.
 	addressTimeout = 5 * time.Second
 )
@@ -118,6 +121,8 @@ type handler struct {
 	isWriting       bool
 	lastWriteTime   time.Time
 	lostPacketCount int
+	// capturedAt is when a live encoder produced the last chunk. It last advanced at advancedAt.
+	capturedAt, advancedAt time.Time
 }
 
 // Serve runs listener until ctx ends. It passes chunks to write, and lines for the user to report.
@@ -182,14 +187,27 @@ func (h *handler) WriteChunk(chunk media.Chunk) error {
 	defer h.setWriting(false)
 	h.hasKeyframes = h.hasKeyframes || chunk.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0
 	chunk.Payload = h.joins.MarkPackets(chunk.Payload)
+	defer h.recordCaptureTime()
 	return h.writeChunk(chunk)
 }
 
-// HasBacklog implements media.BacklogMonitor.
-func (h *handler) HasBacklog() bool {
+func (h *handler) recordCaptureTime() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.disconnect != nil && h.isLinkSaturated.Load()
+	capturedAt := h.timing.firstWriteTime.Add(h.timing.mediaDuration - h.timing.maxLead)
+	if capturedAt.After(h.capturedAt) {
+		h.advancedAt = time.Now()
+	}
+	h.capturedAt = capturedAt
+}
+
+// HasBacklog implements media.BacklogMonitor.
+func (h *handler) HasBacklog(stoppedAt time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isAdvancing := h.isWriting || time.Since(h.advancedAt) < minBacklogTimeout
+	isBeforeStop := isAdvancing && h.capturedAt.Before(stoppedAt)
+	return h.disconnect != nil && h.isLinkSaturated.Load() && (isBeforeStop || time.Since(stoppedAt) < minBacklogTimeout)
 }
 
 // HasEarlierInput implements media.ContinuingSink.

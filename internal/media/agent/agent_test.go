@@ -107,6 +107,39 @@ func TestInterruptWaitsForTheBacklogOfAnEncoder(t *testing.T) {
 	}
 }
 
+func TestInterruptCutsNoVideoFromBeforeIt(t *testing.T) {
+	const frameInterval, interruptDelay = 40 * time.Millisecond, 5 * time.Minute
+	for _, slowdown := range []time.Duration{2, 5} {
+		for _, blockedDuration := range []time.Duration{0, time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				var timestamp time.Duration
+				interruptTime := time.Now().Add(interruptDelay)
+				write := func(media.Chunk) error {
+					if time.Now().After(interruptTime) { // The buffer is full.
+						time.Sleep(time.Until(interruptTime.Add(blockedDuration)))
+					}
+					return nil
+				}
+				require.NoError(t, Serve(t.Context(), scriptedListener{serve: func(handler media.Handler) {
+					listenerContext, interrupt := context.WithDeadline(t.Context(), interruptTime)
+					defer interrupt()
+					ctx, disconnect := media.NewConnectionContext(listenerContext, handler)
+					defer disconnect(nil)
+					sink, err := handler.OpenSink(ctx, media.Request{Disconnect: disconnect, IsLinkIdle: func() bool { return false }})
+					require.NoError(t, err)
+					for ; ctx.Err() == nil; timestamp += frameInterval {
+						require.NoError(t, sink.WriteChunk(media.Chunk{Timestamp: timestamp}))
+						time.Sleep(slowdown * frameInterval)
+					}
+					require.NoError(t, sink.Close(nil))
+					time.Sleep(linkSampleInterval) // monitorLink returns at its next sample.
+				}}, write, t.Logf))
+				require.InDelta(t, interruptDelay+time.Second, timestamp, float64(time.Second), "slowdown=%d", slowdown)
+			})
+		}
+	}
+}
+
 func TestOnlyASaturatedLinkIsABacklog(t *testing.T) {
 	for idlePercent, expected := range map[int64]bool{0: true, 5: true, 40: false, 100: false} {
 		synctest.Test(t, func(t *testing.T) {
@@ -117,7 +150,7 @@ func TestOnlyASaturatedLinkIsABacklog(t *testing.T) {
 				require.NoError(t, err)
 				for range 10 {
 					time.Sleep(time.Second)
-					require.Equal(t, expected, handler.(media.BacklogMonitor).HasBacklog(), "idlePercent=%d", idlePercent)
+					require.Equal(t, expected, handler.(media.BacklogMonitor).HasBacklog(time.Now()), "idlePercent=%d", idlePercent)
 				}
 				require.NoError(t, sink.Close(nil))
 				time.Sleep(linkSampleInterval) // monitorLink returns at its next sample.

@@ -37,6 +37,8 @@ type inputTiming struct {
 	timestamp, lastStep, mediaDuration time.Duration
 	// delay rises while a write blocks, and falls as the input catches up.
 	delay time.Duration
+	// maxLead is the most by which mediaDuration has exceeded the time since firstWriteTime.
+	maxLead time.Duration
 	// isUnpaced is set once the input has been ahead of any live source. Its gaps are those of its file.
 	isUnpaced bool
 }
@@ -51,6 +53,7 @@ func (t *inputTiming) addChunk(chunk media.Chunk) (gap time.Duration) {
 	if chunk.Flags&protocol.FlagDiscontinuity == 0 {
 		t.mediaDuration += step // A negative step cancels the jitter of an earlier one.
 	}
+	t.maxLead = max(t.maxLead, t.mediaDuration-now.Sub(t.firstWriteTime))
 	t.isUnpaced = t.isUnpaced || (t.mediaDuration-maxLiveBurst).Seconds() > maxLiveSpeed*now.Sub(t.firstWriteTime).Seconds()
 	recovered := min(max(step-now.Sub(t.lastWriteEndTime), 0), t.delay)
 	if !t.isUnpaced {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/subtle"
+	"time"
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/protocol"
@@ -38,4 +39,6 @@ func (h tokenHandler) ReportDiscard(request media.Request, byteCount int64) {
 }
 
 // HasBacklog implements media.BacklogMonitor.
-func (h tokenHandler) HasBacklog() bool { return media.HasBacklog(h.Handler) }
+func (h tokenHandler) HasBacklog(stoppedAt time.Time) bool {
+	return media.HasBacklog(h.Handler, stoppedAt)
+}

@@ -13,7 +13,7 @@ var (
 	// exposedHeaders replaces the wildcard, which a request with credentials takes for a name.
 	exposedHeaders = strings.Join([]string{
 		"Accept-Ranges", "Age", "Content-Range", "Date", "ETag", "Retry-After",
-		protocol.StartOffsetHeader, protocol.BroadcastOffsetHeader, protocol.IncompleteHeader, protocol.LiveEpochHeader,
+		protocol.StartOffsetHeader, protocol.BroadcastOffsetHeader, protocol.IncompleteHeader, protocol.CutBacklogHeader, protocol.LiveEpochHeader,
 	}, ", ")
 )
 

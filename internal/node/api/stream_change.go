@@ -5,12 +5,18 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"strconv"
+	"sync/atomic"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/ingest"
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
+
+// minCutBacklogMilliseconds exceeds what is in flight on a healthy uplink.
+const minCutBacklogMilliseconds = 1000
 
 // streamChange ends or deletes stream, unless a session or broadcast began after epoch.
 type streamChange func(stream string, epoch protocol.Epoch, done func(error))
@@ -41,7 +47,34 @@ func (s *Server) getRequestEpoch(r *http.Request, stream string) (protocol.Epoch
 }
 
 func (s *Server) handleEndStream(w http.ResponseWriter, r *http.Request) {
-	writeEmptyResult(w, s.changeStream(r, auth.ActionPublish, s.Engine.Ingest.EndStream))
+	var backlogMilliseconds atomic.Uint64
+	err := s.changeStream(r, auth.ActionPublish, func(stream string, epoch protocol.Epoch, done func(error)) {
+		s.readBacklog(stream, func(milliseconds uint64) {
+			backlogMilliseconds.Store(milliseconds)
+			s.Engine.Ingest.EndStream(stream, epoch, done)
+		}, done)
+	})
+	if err == nil && backlogMilliseconds.Load() >= minCutBacklogMilliseconds {
+		w.Header().Set(protocol.CutBacklogHeader, strconv.FormatUint(backlogMilliseconds.Load(), 10))
+	}
+	writeEmptyResult(w, err)
+}
+
+// readBacklog passes 0 to done unless the owner answers with a publisher's report. It runs on the loop.
+func (s *Server) readBacklog(stream string, done func(milliseconds uint64), fail func(error)) {
+	s.Engine.Ingest.ReadHighestRecord(stream, func(highest record.Record, err error) {
+		if err != nil {
+			fail(err)
+			return
+		}
+		s.Engine.Ingest.ReadHealth(stream, highest, func(health *protocol.PublisherHealth) {
+			if health == nil || health.Uplink == nil {
+				done(0)
+			} else {
+				done(health.Uplink.BacklogMilliseconds)
+			}
+		})
+	})
 }
 
 func (s *Server) handleDeleteStream(w http.ResponseWriter, r *http.Request) {

@@ -2,6 +2,7 @@
 package testenv
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -61,6 +62,11 @@ func RunMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(buildDirectory)
+	// No `baton publish` of a test may use the state directory of the user.
+	err = errors.Join(os.Unsetenv("STATE_DIRECTORY"), os.Setenv("XDG_STATE_HOME", buildDirectory))
+	if err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
