@@ -35,10 +35,10 @@ func (r *backlogReporter) printEvent(output io.Writer, status client.PublisherSt
 	case isMeasured && status.IsBacklogFull && !r.hasReportedLimit:
 		r.hasReportedLimit = true
 		fmt.Fprintf(output, "warning: the input is slowed down for --max-backlog; an encoder that cannot lower its bitrate to %s may drop frames\n", recommended)
-	case isMeasured && status.UnackedBytes > r.samples[0] && status.LiveDelay >= clearedBacklog && status.UnackedDuration >= max(minReportedBacklog, r.reportedBacklog*3/2):
-		r.reportedBacklog = status.UnackedDuration
+	case isMeasured && status.UnackedBytes > r.samples[0] && status.LiveDelay >= max(minReportedBacklog, r.reportedBacklog*3/2):
+		r.reportedBacklog = status.LiveDelay
 		fmt.Fprintf(output, "warning: viewers are %.1f s behind, and the backlog is growing: the uplink carries %s; lower the encoder's total bitrate to %s\n",
-			status.UnackedDuration.Seconds(), formatBitrate(uint64(status.UplinkBitsPerSecond)), recommended)
+			status.LiveDelay.Seconds(), formatBitrate(uint64(status.UplinkBitsPerSecond)), recommended)
 	case r.reportedBacklog > 0 && status.UnackedDuration < clearedBacklog:
 		r.reportedBacklog = 0
 		fmt.Fprintln(output, "the backlog has cleared")

@@ -35,3 +35,14 @@ func TestBacklogIsReportedOnlyWhileItGrows(t *testing.T) {
 	status.IsBacklogFull = true
 	require.Equal(t, 1, strings.Count(changeBacklog(10, 0), "slowed down for --max-backlog"))
 }
+
+func TestBacklogBehindLiveReadersIsNoWarning(t *testing.T) {
+	var reporter backlogReporter
+	var output strings.Builder
+	status := client.PublisherStatus{IsConnected: true, RecommendedBitsPerSecond: 3_000_000, UnackedDuration: 25 * time.Second, LiveDelay: 1300 * time.Millisecond}
+	for range 2 * backlogSampleCount {
+		status.UnackedBytes += 100_000
+		reporter.printEvent(&output, status)
+	}
+	require.Empty(t, output.String())
+}

@@ -25,8 +25,8 @@ const (
 	maxClearDuration, minSkipDuration = 3 * time.Second, time.Second
 	// maxKeyframeAge is the age beyond which the next keyframe is the better start.
 	maxKeyframeAge = 800 * time.Millisecond
-	// failureDelay follows a failure of the live log.
-	failureDelay = 2 * time.Second
+	// The delay after a failure of the live log doubles until that log commits again. The node discards what a failed start has sent.
+	minFailureDelay, maxFailureDelay = 2 * time.Second, time.Minute
 	// maxCopyBytes are named by one command, and maxUnackedCopyBytes by all.
 	maxCopyBytes, maxUnackedCopyBytes = 256 << 10, 4 << 20
 	// maxHandoverBytes still wait for their copy when the live log stops. The next chunk waits behind them.
@@ -63,9 +63,9 @@ type Planner struct {
 	// Ranges below untrustedEnd have failed to copy.
 	untrustedEnd protocol.Offset
 	// isAhead is set while the newest chunks belong in the live log, from the keyframe at aheadStart on.
-	isAhead    bool
-	aheadStart protocol.Offset
-	retryAt    time.Duration
+	isAhead               bool
+	aheadStart            protocol.Offset
+	retryAt, failureDelay time.Duration
 	// needsList is set if an earlier process may have written the live log.
 	needsList bool
 	attempt
@@ -116,6 +116,7 @@ func (p *Planner) StartAttempt(now time.Duration, number uint32) {
 // HandleResume takes protocol.Resume.IsLiveFirst.
 func (p *Planner) HandleResume(isLiveFirst bool) {
 	p.isResumed, p.isLiveFirst, p.isAhead = true, isLiveFirst, p.isAhead && isLiveFirst
+	p.window.discardSamples()
 }
 
 // HandleReceipt takes the number of bytes from TakeChunk that the node has not received, and the link's round trip without a queue.
@@ -133,7 +134,11 @@ func (p *Planner) ConvertCommitted(committed protocol.Offset) protocol.Offset {
 
 // HandleStatus takes the statuses of the attempt, in any order. The caller applies the ack.
 func (p *Planner) HandleStatus(now time.Duration, status *protocol.LiveStatus, buffer Buffer) {
-	p.liveEnd = max(p.liveEnd, buffer.convertToPosition(status.LiveOffset))
+	liveEnd := buffer.convertToPosition(status.LiveOffset)
+	if liveEnd > max(p.liveEnd, buffer.AckedPosition) {
+		p.failureDelay = 0
+	}
+	p.liveEnd = max(p.liveEnd, liveEnd)
 	for _, reported := range status.Ranges {
 		added := protocol.OffsetRange{Start: max(buffer.convertToPosition(reported.Start), p.untrustedEnd), End: buffer.convertToPosition(reported.End)}
 		if added.Start < added.End {
@@ -141,7 +146,8 @@ func (p *Planner) HandleStatus(now time.Duration, status *protocol.LiveStatus, b
 		}
 	}
 	if status.FailedStart == p.startCount && (p.isSending || p.liveStart != p.liveNext) {
-		p.isSending, p.liveNext, p.retryAt = false, p.liveStart, now+failureDelay
+		p.failureDelay = min(max(2*p.failureDelay, minFailureDelay), maxFailureDelay)
+		p.isSending, p.liveNext, p.retryAt = false, p.liveStart, now+p.failureDelay
 	}
 }
 
@@ -262,8 +268,13 @@ func (p *Planner) prepareChunk(chunk protocol.Chunk, flag protocol.ChunkFlags, b
 	return chunk
 }
 
+// isFresh reports that nothing would overtake the chunk.
+func isFresh(now time.Duration, header protocol.ChunkHeader) bool {
+	return now-getWriteTime(header) < minSkipDuration
+}
+
 func (p *Planner) hasCapacityFor(now time.Duration, header protocol.ChunkHeader) bool {
-	if now-getWriteTime(header) < minSkipDuration {
+	if isFresh(now, header) {
 		return p.window.hasCapacityForFreshChunk(now, &p.input.rate)
 	}
 	return p.window.hasCapacity(&p.input.rate)
@@ -286,9 +297,11 @@ func (p *Planner) canSendHead(now time.Duration, buffer Buffer) bool {
 	case len(p.copyEnds) > 0 && p.streamNext-buffer.AckedPosition > maxUnackedCopyBytes:
 		return false
 	case p.isAhead:
-		return p.window.hasCapacity(&p.input.rate)
+		return !p.window.isHoldingBacklog() && p.window.hasCapacity(&p.input.rate)
+	case !p.mayOvertake(buffer):
+		return true
 	default:
-		return !p.mayOvertake(buffer) || p.hasCapacityFor(now, p.head.ChunkHeader)
+		return p.hasCapacityFor(now, p.head.ChunkHeader) && (!p.window.isHoldingBacklog() || isFresh(now, p.head.ChunkHeader))
 	}
 }
 

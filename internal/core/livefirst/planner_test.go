@@ -39,6 +39,11 @@ type linkModel struct {
 	maxBytes int64
 	// handshakeTime is the round trip that the transport reports.
 	handshakeTime time.Duration
+	// replyDelay is the time from the arrival of a chunk to that of its receipt.
+	replyDelay time.Duration
+	// hasInput is cleared to stop the encoder, and isLiveLogBlocked makes each start fail after 1.5 s.
+	hasInput, isLiveLogBlocked bool
+	failAt                     time.Duration
 	// bitsPerSecond is 0 during an outage.
 	bitsPerSecond float64
 	chunks        []protocol.Chunk
@@ -54,7 +59,7 @@ type linkModel struct {
 }
 
 func newLinkModel(t *testing.T, bitsPerSecond float64) *linkModel {
-	m := &linkModel{t: t, planner: NewPlanner(false), bitsPerSecond: bitsPerSecond, maxBytes: 4 << 30, handshakeTime: roundTrip}
+	m := &linkModel{t: t, planner: NewPlanner(false), bitsPerSecond: bitsPerSecond, maxBytes: 4 << 30, handshakeTime: roundTrip, replyDelay: roundTrip + commitDelay, hasInput: true}
 	m.planner.StartAttempt(0, 1)
 	m.planner.HandleResume(true)
 	return m
@@ -76,7 +81,7 @@ func (m *linkModel) getLiveDelay() time.Duration {
 
 func (m *linkModel) runFor(duration time.Duration, afterStep ...func()) {
 	for end := m.now + duration; m.now < end; m.now += stepDuration {
-		if m.now%frameInterval == 0 {
+		if m.now%frameInterval == 0 && m.hasInput {
 			m.writeFrame()
 		}
 		m.applyReplies()
@@ -116,6 +121,9 @@ func (m *linkModel) applyReplies() {
 
 func (m *linkModel) transmitChunks() {
 	receivedBytes := m.receivedBytes
+	if m.isLiveLogBlocked && m.now >= m.failAt {
+		m.status.FailedStart = uint32(m.startCount)
+	}
 	for budget := m.bitsPerSecond / 8 * stepDuration.Seconds(); budget > 0 && len(m.queue) > 0; {
 		first := &m.queue[0]
 		first.remainingBytes, budget = first.remainingBytes-budget, budget-first.remainingBytes
@@ -127,7 +135,7 @@ func (m *linkModel) transmitChunks() {
 	if m.receivedBytes > receivedBytes || m.bitsPerSecond > 0 && m.now%(200*time.Millisecond) == 0 {
 		status := m.status
 		status.Ranges = append([]protocol.OffsetRange(nil), status.Ranges...)
-		m.replies = append(m.replies, reply{m.now + roundTrip + commitDelay, m.receivedBytes, status})
+		m.replies = append(m.replies, reply{m.now + m.replyDelay, m.receivedBytes, status})
 	}
 }
 
@@ -141,7 +149,9 @@ func (m *linkModel) receiveChunk(chunk protocol.Chunk) {
 	case protocol.FlagLive:
 		require.True(m.t, chunk.HasStreamOffset(m.liveNext))
 		m.liveNext += frameBytes
-		status.LiveOffset, status.Ranges[len(status.Ranges)-1].End = m.liveNext, m.liveNext
+		if !m.isLiveLogBlocked {
+			status.LiveOffset, status.Ranges[len(status.Ranges)-1].End = m.liveNext, m.liveNext
+		}
 	default:
 		require.True(m.t, chunk.Flags&protocol.FlagBacklog == 0 || chunk.HasStreamOffset(status.CommittedOffset))
 		status.CommittedOffset += frameBytes
@@ -152,7 +162,7 @@ func (m *linkModel) applyCommand(command protocol.LiveCommand) {
 	if command.Kind == protocol.LiveStart {
 		require.Equal(m.t, protocol.FlagKeyframe, m.chunks[command.Offset/frameBytes].Flags)
 		m.liveNext, m.status.Ranges = command.Offset, append(m.status.Ranges, protocol.OffsetRange{Start: command.Offset, End: command.Offset})
-		m.startCount++
+		m.startCount, m.failAt = m.startCount+1, m.now+1500*time.Millisecond
 	}
 	for _, header := range command.Headers {
 		ranges := m.status.Ranges
@@ -225,4 +235,99 @@ func TestRangeThatFailedToCopyIsSentAgain(t *testing.T) {
 	m.runFor(70 * time.Second)
 	require.Less(t, m.getWritten()-m.acked, protocol.Offset(10*frameBytes))
 	require.InDelta(t, float64(failedEnd-m.status.Ranges[0].Start), float64(m.sentBytes)-float64(m.getWritten()), 4*frameBytes)
+}
+
+// requireCatchUp allows twice the backlog divided by the spare rate, after settleDuration.
+func (m *linkModel) requireCatchUp(settleDuration time.Duration, afterStep ...func()) {
+	m.t.Helper()
+	spareBitsPerSecond := m.bitsPerSecond
+	if m.hasInput {
+		spareBitsPerSecond -= 8 * frameBytes / frameInterval.Seconds()
+	}
+	clearDuration := time.Duration(2 * 8 * float64(m.getWritten()-m.acked) / spareBitsPerSecond * float64(time.Second))
+	m.runFor((settleDuration + clearDuration).Truncate(stepDuration), afterStep...)
+	require.Less(m.t, m.getWritten()-m.acked, protocol.Offset((m.replyDelay+300*time.Millisecond)/frameInterval*frameBytes), "clear_duration=%v", clearDuration)
+}
+
+func forEachRoute(t *testing.T, test func(t *testing.T, m *linkModel)) {
+	for _, milliseconds := range []time.Duration{20, 100, 250, 400, 550, 750} {
+		for _, bitsPerSecond := range []float64{7.8e6, 12e6, 30e6} {
+			t.Run(fmt.Sprintf("round_trip_ms=%d,rate=%v", milliseconds, bitsPerSecond), func(t *testing.T) {
+				t.Parallel()
+				m := newLinkModel(t, bitsPerSecond)
+				m.handshakeTime, m.replyDelay = milliseconds*time.Millisecond, milliseconds*time.Millisecond+commitDelay
+				m.runFor(6 * time.Second)
+				test(t, m)
+			})
+		}
+	}
+}
+
+// startAttempt follows an outage that has dropped the receipts of the last chunks. The first receipt covers their early data.
+func (m *linkModel) startAttempt() {
+	m.queue, m.replies, m.sentBytes, m.receivedBytes = nil, nil, int64(m.acked), int64(m.acked)
+	m.planner.StartAttempt(m.now, 2)
+	for m.sentBytes < int64(m.status.CommittedOffset) {
+		chunk, _ := m.planner.TakeChunk(m.now, m.getBuffer())
+		if chunk.Length == 0 {
+			break
+		}
+		m.sentBytes += int64(chunk.Length)
+	}
+	m.acked, m.sentBytes, m.receivedBytes = m.status.CommittedOffset, int64(m.status.CommittedOffset), int64(m.status.CommittedOffset)
+	m.planner.HandleResume(true)
+	m.planner.HandleReceipt(m.now+2*time.Millisecond, 0, m.handshakeTime)
+	m.now += stepDuration
+}
+
+func TestBacklogClearsAfterATakeoverOnAnyRoute(t *testing.T) {
+	forEachRoute(t, func(t *testing.T, m *linkModel) {
+		replies, acked := m.replies, m.acked
+		m.replies = nil
+		m.interruptLink(12*time.Second + frameInterval/2)
+		require.NotEmpty(t, replies)
+		require.Equal(t, acked, m.acked)
+		m.startAttempt()
+		m.runFor(4*time.Second + 4*m.replyDelay)
+		m.requireCatchUp(2*time.Second, func() { require.Less(t, m.getLiveDelay(), 1500*time.Millisecond, "at %v", m.now) })
+	})
+}
+
+func TestBacklogClearsAfterAStepOfTheRoundTrip(t *testing.T) {
+	for _, milliseconds := range []time.Duration{20, 200, 320, 750} {
+		t.Run(fmt.Sprint("to_ms=", int(milliseconds)), func(t *testing.T) {
+			forEachRoute(t, func(t *testing.T, m *linkModel) {
+				m.interruptLink(time.Minute)
+				m.runFor(6 * time.Second)
+				m.replyDelay = milliseconds*time.Millisecond + commitDelay // The transport keeps its estimate.
+				m.runFor(12 * time.Second)
+				m.requireCatchUp(2*time.Second, func() { require.Less(t, m.getLiveDelay(), m.replyDelay+700*time.Millisecond, "at %v", m.now) })
+			})
+		})
+	}
+}
+
+func TestBacklogWithoutNewInputFillsAnyRoute(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarted=", isRestarted), func(t *testing.T) {
+			forEachRoute(t, func(t *testing.T, m *linkModel) {
+				m.interruptLink(time.Minute)
+				m.hasInput = false
+				m.interruptLink(10 * time.Second)
+				if isRestarted {
+					m.planner = NewPlanner(true)
+					m.startAttempt()
+				}
+				m.requireCatchUp(2 * time.Second)
+			})
+		})
+	}
+}
+
+func TestBlockedLiveLogLeavesTheUplinkToTheStream(t *testing.T) {
+	m := newLinkModel(t, 7.8e6)
+	m.runFor(6 * time.Second)
+	m.isLiveLogBlocked = true
+	m.interruptLink(30 * time.Second)
+	m.requireCatchUp(0)
 }
