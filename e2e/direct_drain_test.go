@@ -126,25 +126,3 @@ func TestDrainedMemberSendsItsPublishersAway(t *testing.T) {
 		return startProcess(t, newFFmpegCommand("", clip, formatDirectURL(node, "rtmp", "weather", cluster.Token))).waitForExit() == 0
 	})
 }
-
-func TestNodeLogsTheAmountOfDirectInputThatATakeoverFenced(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, enableDirectIngest)
-	cluster.publishAcrossFault(cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
-	cluster.publishBytes(cluster.Nodes[1:], "news", []byte("next"))
-	require.NoError(t, cluster.Nodes[0].Resume())
-	cluster.waitForLog(cluster.Nodes[0], "unacked_bytes=")
-}
-
-// A new encoder cannot tell a paused node from a dead one. See docs/guarantees.md.
-func TestNewEncoderDoesNotWaitForAPausedNode(t *testing.T) {
-	t.Parallel()
-	cluster, nextClip := startCluster(t, enableDirectIngest), encodeClip(t, 1, h264Options+aacOptions)
-	cluster.publishAcrossFault(cluster.Nodes[0], func() { require.NoError(t, cluster.Nodes[0].Pause()) })
-	startFFmpeg(t, nextClip, formatDirectURL(cluster.Nodes[1], "rtmp", "news", cluster.Token)).requireSuccess()
-	cluster.startClient(cluster.Nodes[1:], "end", "news").requireSuccess()
-	recording := cluster.readStream(cluster.Nodes[1:], "news")
-	require.NoError(t, cluster.Nodes[0].Resume())
-	cluster.waitForLog(cluster.Nodes[0], "unacked_bytes=")
-	require.Equal(t, recording, cluster.readStream(cluster.Nodes, "news"))
-}

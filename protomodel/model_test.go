@@ -80,6 +80,12 @@ func TestScenarios(t *testing.T) {
 		{specification: "V:liveCommitIsAck", expectedViolation: discardedChunk},
 		{specification: "V:noV4SessionEnd", expectedViolation: deletedLiveData},
 
+		{specification: "R"},
+		{specification: "R:noV6Deletion", expectedViolation: readableAfterDeletion},
+		{specification: "R:obsoleteByFlag", expectedViolation: readableAfterDeletion},
+		{specification: "R:epochAtListing", expectedViolation: readableAfterDeletion},
+		{specification: "R:writeBeforeListing", expectedViolation: lostRemainder},
+
 		{specification: "D"},
 		{specification: "D:noLossMajority", expectedViolation: twoLosses},
 		{specification: "D:noLossPending", expectedViolation: twoLosses},

@@ -83,6 +83,9 @@ func runScenario(specification string, limits Limits) (Result, error) {
 	if name == "V" {
 		return runSearch(&liveConfig{options}, limits)
 	}
+	if name == "R" {
+		return runSearch(&remainderConfig{options}, limits)
+	}
 	if name == "D" {
 		return runSearch(&declarationConfig{options}, limits)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"path/filepath"
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/rtmp"
@@ -15,7 +16,10 @@ import (
 // startDirectIngest serves each RTMP, RTMPS and SRT listener that has an address.
 func (n *node) startDirectIngest(player media.Player) error {
 	settings := n.settings.Direct
-	handler := direct.NewHandler(direct.Config{Publisher: n.publisher, Loop: n.loop, Stalls: n.engine.Env.StallMonitor, Monitor: n.engine.Ingest.DirectInputs, Keyring: n.credentials.keyring, Player: player, Logger: n.logger, Registerer: n.registry})
+	handler := direct.NewHandler(direct.Config{
+		Publisher: n.publisher, Loop: n.loop, Stalls: n.engine.Env.StallMonitor, Monitor: n.engine.Ingest.DirectInputs, Keyring: n.credentials.keyring, Player: player, Logger: n.logger, Registerer: n.registry,
+		SpoolDirectory: filepath.Join(n.settings.DataDirectory, "direct-input"),
+	})
 	for _, endpoint := range []struct {
 		key, address string
 		listen       func(address string) (media.Listener, error)

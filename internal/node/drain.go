@@ -11,7 +11,7 @@ import (
 const minDrainDuration = time.Second
 
 // drainStreams fails /readyz, and waits until publishers have moved to other nodes and owners have
-// rolled their segments away. Stopping without it loses only the uncommitted input of direct encoders.
+// rolled their segments away. Stopping without it loses only the direct input that is neither committed nor spooled.
 func (n *node) drainStreams() {
 	n.logger.Info("drain started", "timeout", n.settings.DrainTimeout.String())
 	ctx, cancel := context.WithTimeout(context.Background(), n.settings.DrainTimeout)

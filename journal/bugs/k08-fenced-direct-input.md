@@ -1,4 +1,4 @@
-# K8: input before a clean close was fenced away (fixed, with a limit)
+# K8: input before a clean close was fenced away (fixed)
 
 **Found by** an independent tester (a model). `baton end` exited with 0 and kept 46 of 100 frames, which a paused node had
 received.
@@ -50,3 +50,11 @@ An old node that serves an end or counts a timeout still applies its deadlines.
 
 **Cost.** An end of a live RTMP stream takes 0.5 s longer. The stream of a dead node needs `declare-lost`, a key reset or another encoder before it can be ended, and its timeout leaves followers `incomplete`.
 The minimum timeout of [K1002](k1002-short-timeout-discards-direct-input.md) stays, since it keeps a short fault from splitting a broadcast. `protomodel` has no direct input, so the simulator's mutants are the only check of S8.
+
+## Fenced input becomes a remainder
+
+The limit above holds only for the order in the stream. A takeover that did not wait for a paused node, a key reset, a revocation and `baton publish` still discarded input of a living node, and the stream of a
+dead node could not be ended. That input now goes to a live log of its own ([design](../direct-remainder.md)), and an end of a timed-out stream succeeds after 20 s without the node.
+
+**Tests.** `e2e.TestFencedInputOfAPausedNodeBecomesARemainder` replaces two tests that asserted the loss. See also `TestInputThatIsReadAfterARevocationBecomesARemainder`,
+`TestTimedOutStreamIsEndedWithoutItsSilentNode`, which replaces the refusal in `TestTimeoutKeepsDirectInput`, and the simulator's seeds from 2^44.

@@ -1,8 +1,10 @@
 // Package directinput decides when the session of an RTMP or SRT encoder may be fenced. That encoder
-// cannot resend, so its node has the only copy of the uncommitted input. The package does no I/O.
+// cannot resend, so its node has the only copy of the uncommitted input, which a fence turns into a remainder.
+// The package does no I/O.
 //
 // Invariants:
-//   - An end fences a session only after its node has reported that it holds no input, or has left the cluster.
+//   - An end fences a session only after its node has reported that it holds no input, has left the cluster,
+//     or is silent for WatchTimeout after the broadcast's timeout.
 //   - A new encoder waits only for a node that answers and makes progress.
 package directinput
 
@@ -50,15 +52,21 @@ func (m *Monitor) AddSession(session record.SessionID, answerProbe func(*Probe) 
 // RemoveSession declares that session will write no further chunk.
 func (m *Monitor) RemoveSession(session record.SessionID) { delete(m.sessions, session) }
 
-// HasSession reports whether session is connected to this node, or has input to commit.
+// MarkFenced is RemoveSession for a session that may still have a remainder to write. CountSessions includes it.
+func (m *Monitor) MarkFenced(session record.SessionID) { m.sessions[session] = nil }
+
+// HasSession reports whether session is connected to this node, or has input for its stream.
 func (m *Monitor) HasSession(session record.SessionID) bool { return m.sessions[session] != nil }
 
-// CountSessions returns for how many sessions HasSession is true.
+// CountSessions returns how many sessions are connected to this node, or have input to commit.
 func (m *Monitor) CountSessions() int { return len(m.sessions) }
+
+// IsDiskUsable is false while this node's disk has failed, or has only its reserve left.
+func (m *Monitor) IsDiskUsable() bool { return m.peers.GetStatus(m.env.Self).AcceptsSegments }
 
 func (m *Monitor) handleProbe(_ env.Sender, request *Probe, respond func(*Reply)) {
 	var reply Reply
-	if answerProbe, found := m.sessions[request.Session]; found {
+	if answerProbe := m.sessions[request.Session]; answerProbe != nil {
 		reply = answerProbe(request)
 	}
 	reply.CanDisconnect = reply.HasSession
@@ -90,6 +98,8 @@ func (m *Monitor) WatchPublisher(latest record.Record, limits Limits, done func(
 			return false
 		case !limits.CanWait && !watch.hasProgress:
 			done(PublisherSending, nil)
+		case reply == nil && limits.CanWait && latest.IsTimedOut && m.env.HasMinRelease(topology.Release5):
+			done(PublisherClosed, nil) // If the node returns, its input becomes a remainder.
 		case reply == nil || reply.HasEncoderClosed:
 			done(PublisherSending, explainRefusal(node, reply))
 		default:
@@ -136,7 +146,7 @@ func (m *Monitor) repeatProbe(node topology.NodeID, probe Probe, timeout time.Du
 func explainRefusal(node topology.NodeID, reply *Reply) error {
 	if reply == nil {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s does not answer, and may hold uncommitted input of a direct encoder; "+
-			"try again when it is back, or give up that input by a reset of the stream's key or by declaring the node lost", node)
+			"try again when it is back or the broadcast has timed out, or reset the stream's key; that input then becomes a remainder", node)
 	}
 	return protocol.Errorf(protocol.CodeUnavailable, "the input of a direct encoder is still being committed by node %s; try again", node)
 }

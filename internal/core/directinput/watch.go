@@ -16,12 +16,9 @@ const (
 	// toward minInputWait, since one read may be descheduled.
 	minProbeWait = ProbeInterval / 10
 	maxProbeWait = 2 * ProbeInterval
-	// maxBacklogBytes exceeds Linux's largest default TCP buffers, so an encoder that delivers more
+	// MaxBacklogBytes exceeds Linux's largest default TCP buffers, so an encoder that delivers more
 	// is still sending.
-	maxBacklogBytes = 48 << 20
-	// minIdlePercent of the probes between two messages show an idle link. The packets of a backlog are
-	// full, and rarely end with a message.
-	minIdlePercent = 60
+	MaxBacklogBytes = 48 << 20
 )
 
 // PublisherState is the result of a watch.
@@ -30,7 +27,7 @@ type PublisherState int
 const (
 	// PublisherNotDirect is the state of a stream without an RTMP or SRT connection to observe.
 	PublisherNotDirect PublisherState = iota
-	// PublisherClosed has no input left to commit.
+	// PublisherClosed has no input left to commit, or an end no longer waits for it.
 	PublisherClosed
 	// PublisherSilent includes a publisher whose node does not answer.
 	PublisherSilent
@@ -76,8 +73,6 @@ type Watch struct {
 	hasProgress bool
 	// backlogEnd is the media time that the encoder had reached when the watch began.
 	backlogEnd time.Duration
-	// idleReplyCount of replyCount replies were between two messages.
-	replyCount, idleReplyCount int
 }
 
 // AddReply returns the state that the replies so far suggest, and whether it is final.
@@ -102,7 +97,7 @@ func (w *Watch) AddReply(reply Reply) (state PublisherState, isDecided bool) {
 		w.totalWait = 0
 	}
 	switch {
-	case reply.Received > w.firstOffset+maxBacklogBytes:
+	case reply.Received > w.firstOffset+MaxBacklogBytes:
 		return PublisherSending, true
 	case w.consecutiveWait < minInputWait, hasBacklog && w.silence < ProtectedLimits.Silence && w.hasSent:
 		return PublisherSending, false
@@ -115,24 +110,11 @@ func (w *Watch) AddReply(reply Reply) (state PublisherState, isDecided bool) {
 	}
 }
 
-// detectBacklog reports whether to wait for an RTMP publisher that is behind real time. It is slow, or has
-// a backlog on its own host. A proxy that queues whole messages makes even the latter's link look idle, so
-// the wait is the longer, the likelier it is that the caller is the same encoder after its close.
+// detectBacklog reports whether to wait for an RTMP publisher that is behind real time, so that its frames precede
+// those of its next connection. Without that wait they become a remainder. libsrt gives up after 3 s.
 func (w *Watch) detectBacklog(reply Reply) bool {
-	w.replyCount++
-	if reply.IsBetweenMessages {
-		w.idleReplyCount++
-	}
-	isLinkIdle := 100*w.idleReplyCount >= minIdlePercent*w.replyCount
 	isOtherHost := w.CallerHost != nil && reply.Host != nil && !bytes.Equal(w.CallerHost, reply.Host)
-	switch {
-	case reply.MediaTime >= w.backlogEnd, isOtherHost && w.IsSRTCaller: // libsrt gives up after 3 s.
-		return false
-	case isOtherHost || w.IsSRTCaller:
-		return !isLinkIdle
-	default:
-		return true
-	}
+	return reply.MediaTime < w.backlogEnd && !isOtherHost && !w.IsSRTCaller
 }
 
 func (w *Watch) addWait(wait time.Duration) {

@@ -95,7 +95,7 @@ func (w *backlogWriter) fillPayload(chunk *protocol.Chunk) bool {
 		return false
 	}
 	source := w.fetched[0]
-	if source.Offset != chunk.Offset || source.Length != chunk.Length || source.CRC != chunk.CRC { // V3: the publisher's checksum
+	if !hasSameContent(source.ChunkHeader, chunk.ChunkHeader) {
 		w.failCopy(chunk.Offset, errors.New("its chunk has another offset, length or checksum"))
 		return false
 	}
@@ -103,6 +103,10 @@ func (w *backlogWriter) fillPayload(chunk *protocol.Chunk) bool {
 	w.copyCount--
 	l.service.env.Metrics.Add(&copiedBytes, int(chunk.Length))
 	return true
+}
+
+func hasSameContent(a, b protocol.ChunkHeader) bool {
+	return a.Offset == b.Offset && a.Length == b.Length && a.CRC == b.CRC // V3: the publisher's checksum
 }
 
 func (w *backlogWriter) startRead(from protocol.Offset) {

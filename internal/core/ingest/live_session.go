@@ -15,8 +15,9 @@ type LiveEncoder interface {
 	ReportLive(status *protocol.LiveStatus)
 }
 
-// LiveLogs reads live logs, as read.Service does.
+// LiveLogs reads live logs and streams, as read.Service does.
 type LiveLogs interface {
+	Read(name string, from, end protocol.Offset, done func([]protocol.Chunk, error)) (cancel func())
 	ReadLiveLog(name string, from protocol.Offset, done func([]protocol.Chunk, error))
 	ResolveLiveLog(name string, done func(chosen record.Record, committed protocol.Offset, err error))
 }

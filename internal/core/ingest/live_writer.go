@@ -100,8 +100,7 @@ func (w *liveWriter) releaseOwner() {
 // Resume implements Encoder.
 func (w *liveWriter) Resume(state ResumeState, committed protocol.Offset) {
 	owner := w.session.liveOwner
-	ranges := owner.chosen.Live.Ranges
-	w.state, w.mapping = state, ranges[len(ranges)-1]
+	w.state, w.mapping = state, owner.chosen.Live.GetLastRange()
 	w.resumeOffset = w.mapping.ConvertToStream(committed)
 	w.session.recordLiveCommit(owner.chosen, committed)
 	w.session.service.env.Post(func() { // The Owner is in the middle of its takeover.

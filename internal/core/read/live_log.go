@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
@@ -15,8 +16,26 @@ func (s *Service) ResolveLiveLog(name string, done func(chosen record.Record, co
 	runRequest(s, name, finish, func(st *stream, done func(Snapshot, error)) { st.snapshotQueries.requestResult(done) })
 }
 
+// FindLiveLog is that of lease.Service.
+func (s *Service) FindLiveLog(stream string, chosen record.Record, epoch protocol.Epoch, done func(record.LiveLog, error)) {
+	s.dependencies.Lease.FindLiveLog(stream, chosen, epoch, done)
+}
+
 // ListLiveLogs returns, ascending, the live logs that are open or have a remainder. chosen is a record of stream.
 func (s *Service) ListLiveLogs(stream string, chosen record.Record, done func([]protocol.LiveLogStatus, error)) {
+	s.listRecordedLogs(stream, chosen, func(logs []protocol.LiveLogStatus) {
+		s.dependencies.Lease.ListRemainders(stream, chosen.DeletionEpoch, func(remainders []record.LiveLog, err error) {
+			for _, log := range remainders {
+				logs = append(logs, protocol.LiveLogStatus{Epoch: log.Epoch})
+			}
+			slices.SortFunc(logs, func(a, b protocol.LiveLogStatus) int { return cmp.Compare(a.Epoch, b.Epoch) })
+			done(logs, err)
+		})
+	})
+}
+
+// listRecordedLogs is ListLiveLogs for the logs of live-first sessions.
+func (s *Service) listRecordedLogs(stream string, chosen record.Record, done func([]protocol.LiveLogStatus)) {
 	var logs []protocol.LiveLogStatus
 	for _, listed := range chosen.LiveLogs {
 		if log, _ := chosen.FindLiveLog(listed.Epoch); !log.IsObsolete() {
@@ -25,14 +44,14 @@ func (s *Service) ListLiveLogs(stream string, chosen record.Record, done func([]
 	}
 	last, isUnfenced := chosen.GetUnfencedLiveLog()
 	if !isUnfenced || !chosen.Ended {
-		done(logs, nil)
+		done(logs)
 		return
 	}
 	s.ResolveLiveLog(protocol.FormatLiveLogName(stream, last.Epoch), func(log record.Record, committed protocol.Offset, err error) {
 		if err == nil && log.Live.GetStreamEnd(committed) <= chosen.SealedEnd {
 			logs = logs[:len(logs)-1]
 		}
-		done(logs, nil)
+		done(logs)
 	})
 }
 

@@ -49,6 +49,8 @@ type Lease interface {
 	ListDescriptorsBefore(stream string, end protocol.Offset, maxCount int, done func([]record.Descriptor, error))
 	FindLoggedBroadcast(stream string, offset protocol.Offset, done func(record.Broadcast, error))
 	FindLastLoggedBroadcast(stream string, from, end protocol.Offset, done func(record.Broadcast, error))
+	ListRemainders(stream string, after protocol.Epoch, done func([]record.LiveLog, error))
+	FindLiveLog(stream string, chosen record.Record, epoch protocol.Epoch, done func(record.LiveLog, error))
 	GetMinEpoch() protocol.Epoch
 }
 

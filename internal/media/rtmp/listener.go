@@ -63,8 +63,6 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 	request := media.Request{Protocol: "rtmp", Conn: conn, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect, InputWait: &c.socket.inputWait}
 	if _, isTLS := conn.(*tls.Conn); isTLS {
 		request.Protocol = "rtmps"
-	} else {
-		request.IsBetweenMessages = &c.reader.isBetweenMessages
 	}
 	request.IsLinkIdle = func() bool { return c.reader.isBetweenMessages.Load() && !connlimit.HasPartialRecord(conn) }
 	var err error

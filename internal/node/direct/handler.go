@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - Each connection is one session, which never ends the stream.
-//   - A chunk is kept until it is committed or its session is refused for good, and resent if the node regains a lost lease.
+//   - A chunk is kept until it is committed or its stream is deleted. One that cannot enter the stream goes to a remainder.
 //   - A connection is refused in favor of another only while the other is sending.
 //   - A connection that may be dead or outdated evicts no publisher that is sending.
 package direct
@@ -57,6 +57,8 @@ type Config struct {
 	Player     media.Player
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// SpoolDirectory holds the input of detached sessions. It is created on demand.
+	SpoolDirectory string
 }
 
 type handler struct {
@@ -70,7 +72,7 @@ type handler struct {
 	anonymousFailures *rate.Limiter
 }
 
-// NewHandler returns the handler for a node's listeners.
+// NewHandler returns the handler for a node's listeners, and starts to commit the input in SpoolDirectory.
 func NewHandler(config Config) media.Handler {
 	factory := promauto.With(config.Registerer)
 	h := &handler{
@@ -85,6 +87,7 @@ func NewHandler(config Config) media.Handler {
 	for _, name := range []string{"rtmp", "rtmps", "srt"} {
 		h.closes.WithLabelValues(name, "ok")
 	}
+	h.resumeSpooledSessions()
 	return h
 }
 
@@ -99,14 +102,18 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	}
 	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
 	tokenContext, release := h.Keyring.BindContext(context.Background(), claims)
+	var signals disconnectSignals
 	stop := context.AfterFunc(tokenContext, func() {
 		cause := context.Cause(tokenContext)
-		if protocol.GetCode(cause) == protocol.CodeNoQuorum || protocol.GetCode(cause) == protocol.CodeTokenExpired { // The token is not known to be revoked.
-			cause = media.GracefulError{Cause: cause}
+		if code := protocol.GetCode(cause); code != protocol.CodeNoQuorum && code != protocol.CodeTokenExpired {
+			signals.revocation.Store(&cause)
 		}
-		request.Disconnect(cause)
+		request.Disconnect(media.GracefulError{Cause: cause})
 	})
-	stopDrain := h.Publisher.AfterDrain(func(cause error) { request.Disconnect(media.GracefulError{Cause: cause}) })
+	stopDrain := h.Publisher.AfterDrain(func(cause error) {
+		signals.isDraining.Store(true)
+		request.Disconnect(media.GracefulError{Cause: cause})
+	})
 	unbind := func() {
 		stopDrain()
 		stop()
@@ -117,7 +124,7 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 		unbind()
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	s.unbind = unbind
+	s.unbind, s.disconnectSignals = unbind, &signals
 	s.logger.Info("direct encoder connected", "offset", s.written)
 	return s, nil
 }

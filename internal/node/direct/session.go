@@ -2,7 +2,6 @@ package direct
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -26,13 +25,18 @@ const (
 	commitPollInterval  = 10 * time.Millisecond
 	// fenceTimeout is how long a complete session waits for the request that has disconnected its encoder.
 	fenceTimeout = 2 * time.Second
-	// maxDetachedBytes bounds what the detached sessions of a node read from their sockets.
-	maxDetachedBytes = 256 << 20
 )
+
+// disconnectSignals are set before the encoder is disconnected for that reason.
+type disconnectSignals struct {
+	isDraining atomic.Bool
+	revocation atomic.Pointer[error]
+}
 
 // session is the media.Sink of one encoder connection.
 type session struct {
 	inputLimiter
+	detachedInput
 	handler *handler
 	logger  *slog.Logger
 	// startedAt is the origin of readClock.
@@ -40,7 +44,10 @@ type session struct {
 	// hello is the last one sent, with AckedOffset kept current.
 	hello      ingest.Hello
 	connection *publish.Connection
-	// unacked ends at written. The window of the connection bounds it.
+	// epoch is one at which the session has resumed. It names its remainder.
+	epoch protocol.Epoch
+	// unacked ends at written. The window of the connection bounds it until the session is detached.
+	// A chunk without a payload is in the spool.
 	unacked  []protocol.Chunk
 	written  protocol.Offset
 	progress inputProgress
@@ -54,10 +61,7 @@ type session struct {
 	// isClosing is set once the session gets no further chunk.
 	isClosing       atomic.Bool
 	hasEarlierInput bool
-	// detachCause is set once resumeTimeout has passed. detachedBytes were written after that.
-	detachCause   error
-	detachedBytes int64
-	err           error
+	*disconnectSignals
 	// unbind stops a revocation or a drain from disconnecting the encoder.
 	unbind func()
 }
@@ -65,19 +69,24 @@ type session struct {
 func (h *handler) startSession(hello ingest.Hello, request media.Request) (*session, error) {
 	s := &session{handler: h, logger: h.newLogger(request), hello: hello, startedAt: time.Now()}
 	s.largeInputs, s.disconnect = &h.largeInputs, request.Disconnect
-	h.Loop.Run(func() {
-		h.Monitor.AddSession(hello.State.Session, func(probe *directinput.Probe) directinput.Reply { return s.answerProbe(probe, request, hello.Address) })
-	})
+	s.register(request)
 	err := s.acquireLease()
 	if err != nil {
 		s.unregister()
 	}
-	s.written = s.hello.AckedOffset
+	s.epoch, s.written = s.connection.GetEpoch(), s.hello.AckedOffset
 	if s.written > 0 {
 		s.joins.JoinAll()
 	}
 	s.progress.addChunk(protocol.ChunkHeader{Offset: s.written})
 	return s, err
+}
+
+func (s *session) register(request media.Request) {
+	address := s.hello.Address
+	s.handler.Loop.Run(func() {
+		s.handler.Monitor.AddSession(s.hello.State.Session, func(probe *directinput.Probe) directinput.Reply { return s.answerProbe(probe, request, address) })
+	})
 }
 
 // answerProbe runs in an event, beside the session's goroutine.
@@ -98,7 +107,6 @@ func (s *session) answerProbe(probe *directinput.Probe, request media.Request, h
 		reply.Backlog = 0 // An SRT caller sends nothing after its close.
 	}
 	reply.HasEncoderClosed = s.isClosing.Load() || request.HasCallerClosed != nil && request.HasCallerClosed.Load() || connlimit.HasPeerClosed(request.Conn)
-	reply.IsBetweenMessages = request.IsBetweenMessages != nil && request.IsBetweenMessages.Load()
 	return reply
 }
 
@@ -106,21 +114,37 @@ func (s *session) answerProbe(probe *directinput.Probe, request media.Request, h
 func (s *session) HasEarlierInput() bool { return s.hasEarlierInput }
 
 func (s *session) WriteChunk(input media.Chunk) error {
+	if cause := s.revocation.Load(); cause != nil && !s.isFenced {
+		s.stopAtRevocation(*cause)
+	}
 	chunk := protocol.NewChunk(s.written, s.joins.MarkPackets(input.Payload))
 	chunk.Timestamp, chunk.Flags = input.Timestamp, input.Flags
 	chunk.SetWriteClock(s.readClock())
 	s.unacked, s.written = append(s.unacked, chunk), chunk.End()
 	s.progress.addChunk(chunk.ChunkHeader)
-	if s.detachCause == nil {
-		_ = s.connection.Write(chunk) // releaseCommitted returns the same error.
-		return s.maintainLease()
+	if s.detachCause != nil {
+		return s.spoolLastChunk()
 	}
-	isAcquired := s.handler.detachedMemory.TryAcquire(int64(chunk.Length))
-	if !isAcquired {
-		return s.detachCause
-	}
-	s.detachedBytes += int64(chunk.Length)
+	_ = s.connection.Write(chunk) // releaseCommitted returns the same error.
+	s.maintainLease()
 	return nil
+}
+
+// stopAtRevocation directs the rest of the socket to a remainder, since the encoder may have sent it after the revocation.
+func (s *session) stopAtRevocation(cause error) {
+	s.waitForCommits()
+	if s.detachCause == nil {
+		s.detach(cause)
+	}
+	s.markFenced(cause)
+}
+
+// waitForCommits returns once every chunk is committed, or the session is detached.
+func (s *session) waitForCommits() {
+	for len(s.unacked) > 0 && s.detachCause == nil {
+		s.maintainLease()
+		time.Sleep(commitPollInterval)
+	}
 }
 
 // readClock dates a chunk by when this node read it, even if it waits for a takeover.
@@ -132,25 +156,27 @@ func (s *session) Close(cause error) error {
 	s.unbind()
 	s.ReleaseInput()
 	s.SetQueuedBytes(0)
-	for len(s.unacked) > 0 && s.detachCause == nil && s.maintainLease() == nil {
-		time.Sleep(commitPollInterval)
+	s.waitForCommits()
+	if s.detachCause == nil {
+		s.closeConnection(cause)
+		return nil
 	}
-	if s.detachCause != nil {
-		err := s.addUnackedBytes(s.detachCause)
-		go s.commitDetachedInput(cause)
-		return err
+	err := s.detachCause
+	if len(s.unacked) > 0 {
+		err = s.addUnackedBytes(err)
+		syncErr := s.spool.syncFile()
+		if syncErr != nil {
+			s.logger.Error("spooling the input of a direct encoder failed", "error", syncErr)
+		}
 	}
-	if s.err != nil && cause != nil && !errors.Is(cause, s.err) && len(s.unacked) > 0 { // The connection reports only cause.
-		s.logger.Warn("input of a disconnected direct encoder is lost", "error", s.err)
-	}
-	s.closeConnection(cause)
-	return s.err
+	go s.commitDetachedInput(cause)
+	return err
 }
 
 // closeConnection lets a request that has disconnected the encoder take effect before that encoder can reconnect.
 func (s *session) closeConnection(cause error) {
 	s.isComplete.Store(true)
-	if s.awaitsFence.Load() {
+	if s.awaitsFence.Load() && !s.isFenced {
 		select {
 		case <-s.connection.Done():
 		case <-time.After(fenceTimeout):
@@ -164,44 +190,22 @@ func (s *session) unregister() {
 	s.handler.Loop.Run(func() { s.handler.Monitor.RemoveSession(s.hello.State.Session) })
 }
 
-// maintainLease releases committed chunks, and resumes the session if its connection has closed.
-func (s *session) maintainLease() error {
+// maintainLease releases committed chunks. If the connection has closed, it resumes or detaches the session.
+func (s *session) maintainLease() {
 	err := s.releaseCommitted()
-	if err == nil || s.err != nil {
-		return s.err
+	if err == nil {
+		return
 	}
 	for deadline := time.Now().Add(resumeTimeout); canResume(err) && time.Now().Before(deadline); {
 		time.Sleep(resumeRetryInterval)
 		err = s.acquireLease()
-	}
-	if canResume(err) {
-		s.detachCause = err
-		s.disconnect(media.GracefulError{Cause: err})
-	} else if err != nil {
-		s.err = s.addUnackedBytes(err)
-	}
-	return s.err
-}
-
-// commitDetachedInput retries until the input is committed, the session is refused for good, or the node stops.
-func (s *session) commitDetachedInput(cause error) {
-	err := s.detachCause
-	s.isProbed.Store(false)
-	for len(s.unacked) > 0 && canResume(err) {
-		time.Sleep(resumeRetryInterval)
-		isAwaited := s.isProbed.Swap(false)
-		for err = s.acquireLease(); err == nil && len(s.unacked) > 0; err = s.releaseCommitted() {
-			time.Sleep(commitPollInterval)
+		if s.isDraining.Load() { // The process may exit before resumeTimeout.
+			break
 		}
-		s.isYielding.Store(isAwaited)
 	}
-	if len(s.unacked) > 0 {
-		s.logger.Warn("input of a disconnected direct encoder is lost", "error", s.addUnackedBytes(err))
-	} else {
-		s.logger.Info("input of a disconnected direct encoder is committed", "offset", s.written)
+	if err != nil {
+		s.detach(err)
 	}
-	s.closeConnection(cause)
-	s.handler.detachedMemory.Release(s.detachedBytes)
 }
 
 func (s *session) addUnackedBytes(err error) error {
@@ -213,10 +217,17 @@ func canResume(err error) bool {
 	return code.IsRetryable() && code != protocol.CodeDraining
 }
 
-// acquireLease takes over the stream on a new connection, and resends the uncommitted chunks.
+// acquireLease takes over the stream, or the remainder of a fenced session, on a new connection, and resends the uncommitted chunks.
 func (s *session) acquireLease() error {
 	s.connection = s.handler.Publisher.Open(nil)
 	s.currentConnection.Store(s.connection)
+	if s.isFenced && s.hello.RemainderEpoch == 0 {
+		err := s.createRemainder()
+		if err != nil || len(s.unacked) == 0 {
+			s.connection.Close(err)
+			return err
+		}
+	}
 	s.hello.Attempt++
 	s.hello.ClockMilliseconds = s.readClock()
 	err := s.connection.Start(s.hello)
@@ -231,8 +242,14 @@ func (s *session) acquireLease() error {
 	s.hello.State.AdmittedAt = cmp.Or(s.hello.State.AdmittedAt, time.Now().UnixMilli()) // The session now counts as resuming.
 	// A resend of more than the window lasts as long as its commits.
 	for _, chunk := range s.unacked {
+		if chunk.Payload == nil {
+			chunk, err = s.spool.readChunk(chunk.Offset)
+		}
+		if err != nil {
+			s.connection.Close(protocol.Errorf(protocol.CodeDataLoss, "the spool of a direct session cannot be read: %v", err))
+		}
 		_ = s.connection.Write(chunk) // updateAckedOffset returns the same error.
-		_, err := s.updateAckedOffset()
+		_, err = s.updateAckedOffset()
 		if err != nil {
 			return s.releaseCommitted()
 		}

@@ -67,6 +67,7 @@ func (c *simulatedCluster) newConfig(node *world.Node) Config {
 	return Config{
 		Publisher: publish.New(publish.Config{Loop: c.loop, Engine: c.engines[node]}), Loop: c.loop,
 		Stalls: node.Env.StallMonitor, Monitor: c.engines[node].Ingest.DirectInputs, Keyring: auth.NewKeyring(auth.GenerateKeys()), Logger: slog.New(slog.DiscardHandler),
+		SpoolDirectory: c.t.TempDir(),
 	}
 }
 

@@ -88,7 +88,10 @@ func (t *takeover) createArbitratedSession(ctx context.Context) (state ingest.Re
 	}
 	rules := arbitration{stream: t.request.Stream, previous: previous, isStale: t.isStale(previous)}
 	limits := rules.getLimits()
-	limits.CallerHost, limits.IsSRTCaller = t.getHost(), t.request.Protocol == "srt"
+	limits.IsSRTCaller = t.request.Protocol == "srt"
+	if !rules.isProtected() { // Otherwise the backlog of this encoder's previous address would count as a competitor.
+		limits.CallerHost = t.getHost()
+	}
 	publisher, err := host.Await(ctx, t.Loop, func(done func(directinput.PublisherState, error)) {
 		t.Monitor.WatchPublisher(previous, limits, done)
 	})

@@ -75,9 +75,13 @@ func (r *Reader) ListLiveLogs(ctx context.Context, snapshot read.Snapshot) ([]pr
 // OpenLiveLog returns a cursor over what a live log of snapshot has committed from the offset from on. If that
 // is read.NoEnd, it starts at the end of the log's session in the stream.
 func (r *Reader) OpenLiveLog(ctx context.Context, snapshot read.Snapshot, epoch protocol.Epoch, from protocol.Offset) (*Cursor, error) {
-	log, _ := snapshot.Record.FindLiveLog(epoch)
+	log, err := host.Await(ctx, r.loop, func(done func(record.LiveLog, error)) {
+		r.service.FindLiveLog(snapshot.Stream, snapshot.Record, epoch, done)
+	})
 	notFound := protocol.Errorf(protocol.CodeNotFound, "stream %q retains no live log of epoch=%d", snapshot.Stream, epoch)
 	switch {
+	case err != nil:
+		return nil, err
 	case log.IsObsolete():
 		return nil, notFound
 	case from == read.NoEnd && log.IsClosed:
@@ -94,7 +98,7 @@ func (r *Reader) OpenLiveLog(ctx context.Context, snapshot read.Snapshot, epoch 
 	if err != nil {
 		return nil, err
 	}
-	if log.IsClosed && end <= log.End {
+	if _, isInRecord := snapshot.Record.FindLiveLog(epoch); isInRecord && log.IsClosed && end <= log.End {
 		return nil, notFound
 	}
 	cursor := newCursor(r.batches, batchKey{stream: name, from: from, end: read.NoEnd, kind: kindReadLiveLog})

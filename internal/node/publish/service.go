@@ -85,6 +85,9 @@ func New(config Config) *Service {
 	s := &Service{
 		loop: config.Loop, engine: config.Engine, metrics: newMetrics(config.Registerer),
 		connectOwner: func(hello ingest.Hello, encoder ingest.LiveEncoder) streamOwner {
+			if hello.RemainderEpoch != 0 {
+				return config.Engine.Ingest.ConnectRemainder(hello, encoder)
+			}
 			if hello.IsLiveFirst {
 				return config.Engine.Ingest.ConnectLiveFirst(hello, encoder)
 			}
@@ -112,7 +115,7 @@ func (s *Service) Open(observe func(Status)) *Connection {
 	defer s.mutex.Unlock()
 	c.notifiedAt = s.now
 	s.connections[c] = struct{}{}
-	if !s.isTicking {
+	if !s.isTicking && (!s.isClosed || observe != nil) { // A detached direct session may retry while Close waits for the workers.
 		s.isTicking = true
 		s.workers.Go(s.runTicks)
 	}

@@ -84,9 +84,23 @@ func TestTimeoutKeepsDirectInput(t *testing.T) {
 			pause b
 			append b => pending
 			events within=60s => [started@0 interrupted@100 ended@100]
-			end a wait=30s => unavailable
 			resume b
 			connect b kind=direct as=next => acked=200
 			events within=1s => [started@0 interrupted@100 ended@100 started@100]`,
+	})
+}
+
+// The node's input, if it has any, then becomes a remainder.
+func TestTimedOutStreamIsEndedWithoutItsSilentNode(t *testing.T) {
+	const end = `
+		end a wait=30s => unavailable
+		events within=60s => [started@0 interrupted@100 ended@100]
+		end a wait=30s => ok`
+	runDirectScripts(t, time.Minute, map[string]string{
+		"crash": "\ncrash b" + end,
+		"pause": "\npause b" + end + `
+			resume b
+			run 3s
+			connect b kind=direct as=next => stream_ended`,
 	})
 }

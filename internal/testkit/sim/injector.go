@@ -129,6 +129,9 @@ func (s *simulation) runFaultPhase() {
 	if s.scenario.isLiveFirst {
 		f.enabled = append(f.enabled, slices.Repeat([]*faultType{&uplinkOutageFault}, 1+len(f.enabled)/2)...)
 	}
+	if s.hasDirectInput() {
+		f.enabled = append(f.enabled, slices.Repeat([]*faultType{&replacementFault}, 1+len(f.enabled)/4)...)
+	}
 	s.Network.Filter, s.finalRetryProbability = f.filterPacket, 0.75
 	if s.scenario.hasBacklog {
 		f.isInBacklog = true

@@ -32,6 +32,8 @@ type liveCluster struct {
 	*Cluster
 	t      *testing.T
 	stream *oracle.Stream
+	// sendsInOrder keeps its sessions from asking for a live log.
+	sendsInOrder bool
 }
 
 func startLiveCluster(t *testing.T, edits ...func(*ClusterConfig)) *liveCluster {
@@ -88,7 +90,7 @@ func (c *liveCluster) startSession(nodeIndex int, keyGeneration uint64) *manualE
 
 func (c *liveCluster) connectSession(nodeIndex int, state ingest.ResumeState, keyGeneration uint64) *manualEncoder {
 	m := &manualEncoder{liveCluster: c, node: c.Nodes[nodeIndex]}
-	hello := ingest.Hello{Stream: "s", State: state, Attempt: state.Attempt + 1, IsLiveFirst: true, Attributes: record.SessionAttributes{KeyGeneration: keyGeneration}}
+	hello := ingest.Hello{Stream: "s", State: state, Attempt: state.Attempt + 1, IsLiveFirst: !c.sendsInOrder, Attributes: record.SessionAttributes{KeyGeneration: keyGeneration}}
 	c.runOnEngine(m.node, func(e *engine.Engine) { m.session = e.Ingest.ConnectLiveFirst(hello, m) })
 	c.waitUntil("the session resumes", func() bool { return m.isResumed })
 	return m

@@ -82,6 +82,7 @@ func (s *simulation) awaitRecovery() {
 	s.waitUntil(s.recoveryTimeout, s.checkNodes)
 	s.awaitNewChunks()
 	s.awaitLiveReaders()
+	s.waitForStreams(s.checkRemainderWriters)
 	for _, node := range s.Nodes {
 		s.awaitScrub(node)
 	}

@@ -16,6 +16,7 @@ const maxUnackedChunks = 24
 type publisher struct {
 	encoder
 	simulation *simulation
+	workload   *streamWorkload
 	// connection is nil between a failure and the next attempt.
 	connection *connection
 	progressAt time.Duration
@@ -28,7 +29,7 @@ type publisher struct {
 }
 
 func (s *simulation) startPublisher(stream *streamWorkload) {
-	p := &publisher{encoder: encoder{cluster: s.Cluster, stream: stream.Stream, keyGeneration: stream.GetKeyGeneration()}, simulation: s}
+	p := &publisher{encoder: encoder{cluster: s.Cluster, stream: stream.Stream, keyGeneration: stream.GetKeyGeneration()}, simulation: s, workload: stream}
 	if s.scenario.isLiveFirst && s.DrawBool(0.8) {
 		p.planner = livefirst.NewPlanner(false)
 	}
@@ -105,6 +106,9 @@ func (p *publisher) handleReply() {
 		p.isStopped = p.hasResumed && !protocol.GetCode(err).IsRetryable() && !p.simulation.DrawBool(p.simulation.finalRetryProbability)
 		if protocol.GetCode(err) == protocol.CodeTokenRevoked && !p.hasResumed {
 			p.keyGeneration = 0 // The user replaces the key with a token.
+		}
+		if p.isStopped && p.simulation.hasDirectInput() {
+			p.workload.remainderWriters = append(p.workload.remainderWriters, p.startRemainder(p.connection.node))
 		}
 		p.abandonConnection(err.Error())
 	case p.backlogBytes > 0:

@@ -43,9 +43,10 @@ type simulation struct {
 // streamWorkload holds the clients of one stream.
 type streamWorkload struct {
 	*oracle.Stream
-	publishers  []*publisher
-	readers     []*reader
-	liveReaders []*liveReader
+	publishers       []*publisher
+	readers          []*reader
+	liveReaders      []*liveReader
+	remainderWriters []*remainderWriter
 	// isAbandoned stops the replacement of publishers.
 	isAbandoned bool
 }
@@ -58,6 +59,9 @@ func Run(seed uint64, trace io.Writer) (counters map[string]int, err error) {
 		s.runFaultPhase()
 		s.awaitRecovery()
 		s.checkNormalOperation()
+		for _, stream := range s.streams {
+			s.auditRemainders(s.drawClientNode(), stream.Stream)
+		}
 		if seed%singleFaultInterval == 0 {
 			runSingleFault(seed, trace)
 			s.oracle.Counters["single_faults"]++

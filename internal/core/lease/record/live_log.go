@@ -11,6 +11,7 @@ const MaxLiveLogCount = 16
 
 // LiveLog is what a stream's record says of the live log of one session. That log has a record of its own,
 // under protocol.FormatLiveLogName. A log that no chosen record lists any longer may be deleted (V4).
+// The remainder of a direct session is listed outside the record, and its End is 0.
 type LiveLog struct {
 	// Epoch is that of the session's first live-first takeover.
 	Epoch protocol.Epoch `cbor:"1,keyasint"`
@@ -40,7 +41,8 @@ func (r Record) GetUnfencedLiveLog() (log LiveLog, found bool) {
 	return LiveLog{}, false
 }
 
-// FindLiveLog returns the live log of epoch. One that the record does not list is obsolete.
+// FindLiveLog returns the live log of epoch. One that the record does not list is obsolete, unless it is the
+// remainder of a direct session (V6).
 func (r Record) FindLiveLog(epoch protocol.Epoch) (log LiveLog, found bool) {
 	index := slices.IndexFunc(r.LiveLogs, func(listed LiveLog) bool { return listed.Epoch == epoch })
 	if index < 0 {
@@ -51,6 +53,11 @@ func (r Record) FindLiveLog(epoch protocol.Epoch) (log LiveLog, found bool) {
 		log.IsClosed, log.End, log.HasRemainder = true, r.SealedEnd, true
 	}
 	return log, true
+}
+
+// HasDeletedEpoch reports whether a deletion covers the session that has resumed at epoch. A later session clears Deleted.
+func (r Record) HasDeletedEpoch(epoch protocol.Epoch) bool {
+	return epoch < r.DeletionEpoch // V6: a remainder may be written after that deletion
 }
 
 // AddLiveLog gives the session of r a live log. Above MaxLiveLogCount it drops the oldest obsolete ones.
@@ -106,6 +113,9 @@ func (r LiveRange) ConvertToStream(logOffset protocol.Offset) protocol.Offset {
 	return logOffset - r.LogStart + r.Start
 }
 
+// GetLastRange requires that StartRange was called.
+func (s LiveState) GetLastRange() LiveRange { return s.Ranges[len(s.Ranges)-1] }
+
 // GetStreamEnd returns the offset in the stream at which a live log ends that reaches logEnd, or 0 if it has no range.
 func (s LiveState) GetStreamEnd(logEnd protocol.Offset) protocol.Offset {
 	for _, listed := range slices.Backward(s.Ranges) {
@@ -150,9 +160,9 @@ func (r Record) ListRetainedRanges(logEnd protocol.Offset) (retained []RetainedR
 	return retained
 }
 
-// FindCopiedEnd returns the offset of a live log below which it may be deleted, given a chosen record of its stream (V4).
-func (r Record) FindCopiedEnd(epoch protocol.Epoch, stream Record) protocol.Offset {
-	log, _ := stream.FindLiveLog(epoch)
+// FindCopiedEnd returns the offset of a live log below which it may be deleted, given a chosen record of its stream
+// and the entry of the log for that record (V4).
+func (r Record) FindCopiedEnd(log LiveLog, stream Record) protocol.Offset {
 	committed := stream.SealedEnd
 	if log.IsClosed { // V4: a later session's bytes at these offsets are other bytes
 		committed = log.End

@@ -18,8 +18,8 @@ var liveMutants = []Mutant{
 	},
 	{
 		Name: "V3 the publisher's checksum", File: "core/ingest/live_backlog.go", Test: "testkit/sim.TestCopyOfOtherBytesFails",
-		Original:    "|| source.CRC != chunk.CRC { // V3",
-		Replacement: "{ // V3",
+		Original:    "&& a.CRC == b.CRC // V3",
+		Replacement: "// V3",
 	},
 	{
 		Name: "V4 a later session deletes no remainder", File: "core/lease/record/live_log.go", Test: "testkit/sim.TestRemainderOfAReplacedSessionStaysUntilADeletion",
@@ -45,5 +45,25 @@ var liveMutants = []Mutant{
 		Name: "V5 the next session starts at End", File: "core/read/live_read.go", Test: "testkit/sim.TestRemainderOfAReplacedSessionStaysUntilADeletion",
 		Original:    "previous.IsClosed { // V5",
 		Replacement: "false { // V5",
+	},
+	{
+		Name: "V6 fenced direct input is kept", File: "core/ingest/remainder.go", Test: "testkit/sim.TestDirectInputSeedsKeepThePromises",
+		Original:    "case storedCount == len(chunks):\n\t\t\t\t\tdone(storedCount, nil)",
+		Replacement: "case true:\n\t\t\t\t\tdone(len(chunks), nil)",
+	},
+	{
+		Name: "V6 a later session has other bytes", File: "core/ingest/remainder.go", Test: "testkit/sim.TestFencedDirectInputStaysUntilADeletion",
+		Original:    "!hasSameContent(chunk.ChunkHeader, chunks[count].ChunkHeader) { // V6",
+		Replacement: "chunk.Length == 0 { // V6",
+	},
+	{
+		Name: "V6 a remainder after a deletion", File: "core/lease/record/live_log.go", Test: "testkit/sim.TestRemainderThatFollowsADeletionIsObsolete",
+		Original:    "epoch < r.DeletionEpoch // V6",
+		Replacement: "r.Deleted // V6",
+	},
+	{
+		Name: "V6 release 4 would delete a remainder", File: "core/ingest/remainder.go", Test: "testkit/sim.TestRemainderWaitsForRelease5",
+		Original:    "HasMinRelease(topology.Release5)",
+		Replacement: "HasMinRelease(topology.Release4)",
 	},
 }

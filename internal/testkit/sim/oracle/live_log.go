@@ -116,7 +116,7 @@ func (s *Stream) CheckLiveStatus(session record.SessionID, status *protocol.Live
 			continue
 		}
 		for _, reported := range status.Ranges {
-			log.checkRangeContent(reported)
+			log.checkFence(log.checkRangeContent(reported))
 		}
 		return
 	}
@@ -125,19 +125,19 @@ func (s *Stream) CheckLiveStatus(session record.SessionID, status *protocol.Live
 	}
 }
 
-func (l liveLog) checkRangeContent(reported protocol.OffsetRange) {
+func (l liveLog) checkRangeContent(reported protocol.OffsetRange) (logEnd protocol.Offset) {
 	start, found := l.findLogOffset(reported.Start)
 	if !found {
 		l.failf(LiveReads, "the range %+v was reported, but no chosen record has it", reported)
 	}
 	end := start + reported.End - reported.Start
-	l.checkFence(end)
 	l.commitThrough(end, LiveReads)
 	for _, logged := range l.committed[l.findChunkIndex(start):l.findChunkIndex(end)] {
 		if source := l.stream.produced[getPayloadID(logged)]; source.session != l.session || source.Offset != logged.Offset-start+reported.Start {
 			l.failf(LiveReads, "the range %+v has the chunk %+v, which its session produced at offset %d", reported, logged.ChunkHeader, source.Offset)
 		}
 	}
+	return end
 }
 
 // permitCopiedChunks lets the proposal of a live log trim the segments whose committed chunks its session has in the stream.
@@ -153,9 +153,8 @@ func (s *Stream) permitCopiedChunks(proposed *record.Record) {
 		return
 	}
 	log := s.oracle.GetStream(name).getLiveLog(epoch)
-	isDeletion := func(chosen *record.Record) bool { return chosen.Deleted && chosen.Revision.Epoch > epoch }
 	end, _ := log.findSessionEnd()
-	if log.stream.hasChosenRecord(isDeletion) {
+	if log.isDeleted() {
 		s.PermitTrim(proposed.SealedEnd)
 	}
 	for _, logged := range s.committed {
@@ -170,10 +169,13 @@ func (s *Stream) permitCopiedChunks(proposed *record.Record) {
 // CheckLiveCleanup returns an error unless each live log of s retains only segments that reach beyond its session's
 // bytes in the stream, and none after a deletion.
 func (s *Stream) CheckLiveCleanup() error {
-	for _, log := range s.listLiveLogs() {
+	for _, log := range append(s.listLiveLogs(), s.listRemainders()...) {
 		chosen := log.GetRecord()
 		end, _ := log.findSessionEnd()
-		isDeleted := s.hasChosenRecord(func(chosen *record.Record) bool { return chosen.Deleted && chosen.Revision.Epoch > log.epoch })
+		if len(s.remainders[log.epoch]) > 0 { // It may repeat chunks of the stream.
+			end = 0
+		}
+		isDeleted := log.isDeleted()
 		for _, segment := range log.listSealedSegments(chosen) {
 			if isDeleted || chosen.Live.GetStreamEnd(segment.End) <= end {
 				return fmt.Errorf("live log %q retains the segment %v: session_end=%d, is_deleted=%t", log.Name, segmentSummary{segment}, end, isDeleted)
@@ -225,8 +227,10 @@ func (r *LiveRead) checkOrder(flags protocol.ChunkFlags, next producedChunk) {
 }
 
 func (s *Stream) findFirstEpoch(session record.SessionID) protocol.Epoch {
-	index := slices.IndexFunc(s.resumptions, func(resumed resumption) bool { return resumed.Session == session })
-	return s.resumptions[index].epoch
+	index := slices.IndexFunc(s.records.proposals, func(proposed *proposal[*record.Record]) bool {
+		return proposed.isChosen && proposed.value.Session == session
+	})
+	return s.records.proposals[index].ballot.Epoch
 }
 
 // checkLiveCommit checks chunk in the log that has a copy with its header.

@@ -34,6 +34,9 @@ type Stream struct {
 	events []protocol.Event
 	// produced has the chunks of all sessions, by getPayloadID.
 	produced map[uint64]producedChunk
+	// discarded has the arguments of ObserveDiscard, and remainders those of CheckRemainderAck.
+	discarded  []protocol.Chunk
+	remainders map[protocol.Epoch][]protocol.Chunk
 
 	resumptions, suspensionEnds []resumption
 	// refusedSessions were told session_replaced or stream_ended.
