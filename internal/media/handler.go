@@ -67,9 +67,6 @@ type Request struct {
 	// InputWait runs while the connection waits for the encoder. It is stopped while the connection
 	// processes the input of an encoder that has closed.
 	InputWait *Stopwatch
-	// IsBetweenMessages is set while the connection waits, and has no part of a message. It is nil for SRT,
-	// and for RTMPS, whose records hide such a part.
-	IsBetweenMessages *atomic.Bool
 	// IsLinkIdle reports whether the input that the encoder has sent has all been read. It is rarely true during a backlog.
 	IsLinkIdle func() bool
 	// HasCallerClosed is set once an SRT caller has closed. It is nil for RTMP, whose Conn shows that.
