@@ -27,7 +27,7 @@ func copyMP4(ctx context.Context, output io.Writer, config client.Config, stream
 				return
 			}
 		}
-	}, func(offset protocol.Offset) mp4.Chunks { return listRange(offset, offset+1) }, isThumbnail)
+	}, func(offset protocol.Offset) mp4.Chunks { return listRange(offset, offset+1) }, isThumbnail, func(int) error { return context.Cause(ctx) })
 	if err == nil {
 		defer file.Close()
 		input, converted := io.Pipe()

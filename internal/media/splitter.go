@@ -48,6 +48,7 @@ type splitter struct {
 	guessedTracks []mpegts.Track
 	marker        marker
 	hasMainFrame  bool
+	setCopies     mpegts.SetCopyLimiter
 }
 
 func (s *splitter) addInput(data []byte) {
@@ -108,6 +109,7 @@ func (s *splitter) scanPacket(packet mpegts.Packet, prefixBytes int) {
 		s.marker.endTimeline()
 	}
 	s.packetCount, s.foreignBytes = s.packetCount+1, 0
+	s.setCopies.AddInput(len(packet))
 	s.updateTracks(packet)
 	pid := packet.GetPID()
 	if s.programScanner.IsTable(pid) {
@@ -181,6 +183,8 @@ func (s *splitter) repeatParameterSets(frame mpegts.Frame) mpegts.Frame {
 		frame.IsKeyframe = s.marker.hasKeyframe // A later one must still end the segment of the previous codec.
 	case !s.isStrict:
 		s.warnings.reportOnce("the %s keyframes do not repeat the parameter sets (SPS and PPS); HLS adds them only while their first copy is retained", track.Codec.Name)
+	case !s.setCopies.AdmitCopy(sets):
+		s.warnings.reportOnce("the %s parameter sets (SPS and PPS) exceed %d bytes or %d times the input, and are not added to every keyframe", track.Codec.Name, mpegts.MaxCopiedSetBytes, mpegts.MaxSetCopyRatio)
 	default:
 		if header := frame.EncodeHeader(sets); len(header) < maxHeldBytes {
 			s.replaceHeader(track.PID, append(frame.EncodePreviousEnd(), header...), len(header))

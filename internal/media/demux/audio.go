@@ -2,6 +2,7 @@ package demux
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg1audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
@@ -9,13 +10,19 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
 	opusSampleRate = 48_000
 	// adtsHeaderBytes also exceeds the header of MP2 and MP3.
 	adtsHeaderBytes, adtsCRCBytes = 7, 2
+	// maxPESFrames of the smallest size, 4 bytes, fill the longest PES packet that has a length.
+	maxPESFrames               = 1 << 14
+	opusSyncByte, mpegSyncByte = 0x7f, 0xff
 )
+
+var errTooManyFrames = protocol.Errorf(protocol.CodeBadRequest, "an audio PES packet of the stream has more than %d frames", maxPESFrames)
 
 var aacSampleRates = [16]int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
 
@@ -36,21 +43,23 @@ type audioHeader struct {
 	format                               Format
 }
 
-// parseAudio splits the PES packet in whole. It skips bytes that start no frame.
-func (t *track) parseAudio(whole Frame) (frames []Frame) {
-	whole.IsKeyframe = true
+// parseAudio queues the frames of the PES packet that whole describes. It skips bytes that start no frame.
+// Each frame has its own copy, so that a small one does not keep the packet in memory.
+func (d *Demuxer) parseAudio(t *track, whole Frame) error {
+	whole.IsKeyframe, whole.Data = true, slices.Concat(t.remainder, t.pes.data)
 	parseHeader := t.selectAudioParser()
 	if parseHeader == nil {
 		t.format = cmp.Or(t.format, &Format{Codec: t.entry.Codec})
 		whole.Format = t.format
-		return []Frame{whole}
+		d.queueFrame(t, whole)
+		return nil
 	}
 	// The timestamp belongs to the first frame that starts in the PES packet.
-	startsEarlier, data, sampleCount := len(t.remainder) > 0, whole.Data, 0
+	startsEarlier, data, sampleCount, frameCount := len(t.remainder) > 0, whole.Data, 0, 0
 	for t.remainder = nil; len(data) > 0; {
 		header := parseHeader(data)
 		if header.frameBytes > len(data) {
-			t.remainder = data
+			t.remainder = slices.Clone(data)
 			break
 		}
 		if header.frameBytes <= header.headerBytes {
@@ -60,15 +69,21 @@ func (t *track) parseAudio(whole Frame) (frames []Frame) {
 		if startsEarlier {
 			sampleCount, startsEarlier = -header.sampleCount, false
 		}
+		frameCount++
+		if frameCount > maxPESFrames {
+			return errTooManyFrames
+		}
 		t.setAudioFormat(header.format)
 		frame, rate := whole, int64(header.format.SampleRate)
-		frame.Format, frame.Data, frame.Units = t.format, data[:header.frameBytes], [][]byte{data[header.headerBytes:header.frameBytes]}
+		frame.Format, frame.Data = t.format, slices.Clone(data[:header.frameBytes])
+		frame.Units = [][]byte{frame.Data[header.headerBytes:]}
 		frame.DecodeTicks += int64(sampleCount) * mpegts.ClockRate / rate
 		frame.PresentationTicks, frame.DurationTicks = frame.DecodeTicks, int64(header.sampleCount)*mpegts.ClockRate/rate
-		frames, data, sampleCount = append(frames, frame), data[header.frameBytes:], sampleCount+header.sampleCount
+		d.queueFrame(t, frame)
+		data, sampleCount = data[header.frameBytes:], sampleCount+header.sampleCount
 		t.pes.decodeTicks = frame.DecodeTicks + frame.DurationTicks
 	}
-	return frames
+	return nil
 }
 
 func (t *track) setAudioFormat(format Format) {
@@ -92,7 +107,7 @@ func (t *track) selectAudioParser() func([]byte) audioHeader {
 }
 
 func parseADTSHeader(data []byte) (header audioHeader) {
-	if len(data) < adtsHeaderBytes && data[0] == 0xff {
+	if len(data) < adtsHeaderBytes && data[0] == mpegSyncByte {
 		return audioHeader{frameBytes: adtsHeaderBytes}
 	}
 	if mpegts.ParseAudioFormat(data) == (mpegts.AudioFormat{}) || aacSampleRates[data[2]>>2&15] == 0 {
@@ -109,6 +124,9 @@ func parseADTSHeader(data []byte) (header audioHeader) {
 }
 
 func (t *track) parseOpusHeader(data []byte) audioHeader {
+	if data[0] != opusSyncByte { // The library allocates an error, which would happen for each skipped byte.
+		return audioHeader{}
+	}
 	var unit substructs.OpusAccessUnit
 	frameBytes, err := unit.Unmarshal(data)
 	if err != nil {
@@ -120,7 +138,10 @@ func (t *track) parseOpusHeader(data []byte) audioHeader {
 func parseMPEGAudioHeader(data []byte) audioHeader {
 	// mediacommon lacks MPEG-2.5, which is MPEG-2 with a cleared syncBit and half the sample rate.
 	const syncBit, minBytes = 0x10, 5
-	if len(data) < minBytes && data[0] == 0xff {
+	if data[0] != mpegSyncByte {
+		return audioHeader{}
+	}
+	if len(data) < minBytes {
 		return audioHeader{frameBytes: minBytes}
 	}
 	var fields [minBytes]byte

@@ -5,9 +5,11 @@
 //     times do not depend on the flagged chunk at which the Demuxer started.
 //   - Video starts at a keyframe, also after a discontinuity. A keyframe has its parameter sets.
 //   - Times are those of the input, unwrapped like the timestamps of its chunks. Timeline joins the sessions.
+//   - The work is linear in the input. Frames are passed on as they complete, so their size does not add up over a chunk.
 package demux
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,13 +22,25 @@ const (
 	maxBytesBeforeProgram = 8 << 20
 	// maxQueuedFrames wait for a PES packet that started before their flagged chunk. It is then ended.
 	maxQueuedFrames = 64
+	// maxPendingMarks are the keyframe flags of 9 hours.
+	maxPendingMarks = 1 << 14
 )
 
 // ErrNoProgram is the result of a stream that no output can carry.
 var ErrNoProgram = protocol.Errorf(protocol.CodeBadRequest, "the stream is not MPEG-TS with video or audio: %d bytes have no PAT and PMT that list a track", maxBytesBeforeProgram)
 
-// Demuxer takes consecutive chunks. The zero value is ready for use.
+var errTooManyMarks = protocol.Errorf(protocol.CodeBadRequest, "the stream has more than %d chunks with flags and no frame between them", maxPendingMarks)
+
+// VisitFunc takes one frame. Its error stops the Demuxer.
+type VisitFunc func(Frame) error
+
+// Demuxer takes consecutive chunks. After an error, every call returns that error. The zero value is ready for use.
 type Demuxer struct {
+	// visit is that of the current call.
+	visit     VisitFunc
+	err       error
+	setCopies mpegts.SetCopyLimiter
+
 	endOffset protocol.Offset
 	framer    mpegts.Framer
 	scanner   mpegts.ProgramScanner
@@ -44,7 +58,9 @@ type Demuxer struct {
 	// markCount counts the flagged chunks. marks are the last of them, which no frame has yet.
 	markCount int
 	marks     []protocol.ChunkHeader
-	queue     []queuedFrame
+	// queue holds queuedBytes.
+	queue       []queuedFrame
+	queuedBytes int
 }
 
 type queuedFrame struct {
@@ -52,13 +68,19 @@ type queuedFrame struct {
 	markCount int
 }
 
-// AddChunk returns the frames that chunk completes.
-func (d *Demuxer) AddChunk(chunk protocol.Chunk) ([]Frame, error) {
-	d.endOffset = chunk.End()
+// AddChunk passes the frames that chunk completes to visit.
+func (d *Demuxer) AddChunk(chunk protocol.Chunk, visit VisitFunc) error {
+	d.endOffset, d.visit = chunk.End(), visit
 	if d.entries != nil {
 		d.scanChunk(chunk)
-		return d.takeFrames(), nil
+	} else if d.err == nil {
+		d.addEarlyChunk(chunk)
 	}
+	d.emitFrames()
+	return d.err
+}
+
+func (d *Demuxer) addEarlyChunk(chunk protocol.Chunk) {
 	d.earlyChunks, d.earlyBytes = append(d.earlyChunks, chunk), d.earlyBytes+max(len(chunk.Payload), mpegts.PacketBytes)
 	d.framer.Scan(chunk.Payload, func(span []byte, kind mpegts.SpanKind) {
 		if kind == mpegts.SpanPacket && d.entries == nil {
@@ -66,37 +88,38 @@ func (d *Demuxer) AddChunk(chunk protocol.Chunk) ([]Frame, error) {
 		}
 	})
 	if d.entries == nil && d.earlyBytes > maxBytesBeforeProgram {
-		return nil, ErrNoProgram
+		d.setError(ErrNoProgram)
 	}
 	if d.entries != nil {
 		d.framer = mpegts.Framer{}
 		for _, early := range d.earlyChunks {
 			d.scanChunk(early)
 		}
-		d.earlyChunks = nil
+		d.earlyChunks, d.earlyBytes = nil, 0
 	}
-	return d.takeFrames(), nil
 }
 
-// Flush returns the remaining frames at the end of the input.
-func (d *Demuxer) Flush() []Frame {
+// Flush passes the remaining frames to visit at the end of the input.
+func (d *Demuxer) Flush(visit VisitFunc) error {
+	d.visit = visit
 	d.framer.Flush(d.scanSpan)
 	for index := range d.tracks {
 		d.completePES(&d.tracks[index])
 	}
-	return d.takeFrames()
+	d.emitFrames()
+	return d.err
 }
+
+func (d *Demuxer) setError(err error) { d.err = cmp.Or(d.err, err) }
 
 // GetEndOffset returns the end of the last chunk.
 func (d *Demuxer) GetEndOffset() protocol.Offset { return d.endOffset }
 
-// CountHeldBytes returns the size of the input that is in no frame yet.
-func (d *Demuxer) CountHeldBytes() (byteCount int) {
-	if d.entries == nil {
-		return d.earlyBytes
-	}
+// CountHeldBytes returns the memory of the input that no VisitFunc has got yet.
+func (d *Demuxer) CountHeldBytes() int {
+	byteCount := d.earlyBytes + d.queuedBytes + cap(d.marks)*markBytes + cap(d.framer.GetPending())
 	for index := range d.tracks {
-		byteCount += cap(d.tracks[index].pes.data)
+		byteCount += cap(d.tracks[index].pes.data) + cap(d.tracks[index].remainder)
 	}
 	return byteCount
 }
@@ -106,6 +129,12 @@ func startsSession(chunk protocol.Chunk) bool {
 }
 
 func (d *Demuxer) scanChunk(chunk protocol.Chunk) {
+	if len(d.marks) > maxPendingMarks {
+		d.setError(errTooManyMarks)
+	}
+	if d.err != nil {
+		return
+	}
 	if startsSession(chunk) {
 		d.endSession()
 	}
@@ -136,9 +165,13 @@ func (d *Demuxer) endSession() {
 }
 
 func (d *Demuxer) scanSpan(span []byte, kind mpegts.SpanKind) {
-	if kind != mpegts.SpanPacket {
+	if len(d.queue) > maxQueuedFrames {
+		d.emitFrames()
+	}
+	if kind != mpegts.SpanPacket || d.err != nil {
 		return
 	}
+	d.setCopies.AddInput(len(span))
 	packet := mpegts.Packet(span)
 	pid := packet.GetPID()
 	for index, entry := range d.entries {
@@ -188,8 +221,8 @@ func (d *Demuxer) advanceClock(pid uint16, decodeTicks int64) int64 {
 	return ticks
 }
 
-// takeFrames leaves in the queue the frames that follow the flagged chunk which an incomplete PES packet precedes.
-func (d *Demuxer) takeFrames() (frames []Frame) {
+// emitFrames leaves in the queue the frames that follow the flagged chunk which an incomplete PES packet precedes.
+func (d *Demuxer) emitFrames() {
 	limit := d.markCount
 	for index := range d.tracks {
 		t := &d.tracks[index]
@@ -201,15 +234,23 @@ func (d *Demuxer) takeFrames() (frames []Frame) {
 		}
 	}
 	slices.SortStableFunc(d.queue, func(a, b queuedFrame) int { return a.markCount - b.markCount })
+	emittedCount := 0
 	for _, next := range d.queue {
-		if next.markCount > limit {
+		if next.markCount > limit || d.err != nil {
 			break
 		}
+		emittedCount, d.queuedBytes = emittedCount+1, d.queuedBytes-next.CountHeldBytes()
 		if count := len(d.marks) - (d.markCount - next.markCount); count > 0 {
 			next.Marks, d.marks = slices.Clone(d.marks[:count]), d.marks[count:]
 		}
-		frames = append(frames, next.Frame)
+		d.err = d.visit(next.Frame)
 	}
-	d.queue = slices.Delete(d.queue, 0, len(frames))
-	return frames
+	d.queue = slices.Delete(d.queue, 0, emittedCount)
+	if len(d.queue) == 0 && cap(d.queue) > 4*maxQueuedFrames {
+		d.queue = nil
+	}
+}
+
+func (d *Demuxer) queueFrame(t *track, frame Frame) {
+	d.queue, d.queuedBytes = append(d.queue, queuedFrame{frame, t.pes.markCount}), d.queuedBytes+frame.CountHeldBytes()
 }

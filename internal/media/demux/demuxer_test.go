@@ -14,14 +14,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-func demultiplex(t *testing.T, chunks []protocol.Chunk) (frames []demux.Frame) {
-	var demuxer demux.Demuxer
-	for _, chunk := range chunks {
-		completed, err := demuxer.AddChunk(chunk)
-		require.NoError(t, err)
-		frames = append(frames, completed...)
-	}
-	return append(frames, demuxer.Flush()...)
+func demultiplex(t *testing.T, chunks []protocol.Chunk) []demux.Frame {
+	return mediatest.Demultiplex(t, chunks...)
 }
 
 func remultiplex(frames []demux.Frame) (data []byte) {
@@ -76,8 +70,8 @@ func TestPictureIsCompleteAtTheEndOfItsChunk(t *testing.T) {
 	var demuxer demux.Demuxer
 	chunks, promptCount := mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t)), 0
 	for _, chunk := range chunks {
-		frames, err := demuxer.AddChunk(chunk)
-		require.NoError(t, err)
+		var frames []demux.Frame
+		require.NoError(t, demuxer.AddChunk(chunk, mediatest.CollectFrames(&frames)))
 		if slices.ContainsFunc(frames, func(frame demux.Frame) bool {
 			return frame.TrackIndex == demux.VideoTrack && mpegts.ConvertTicks(frame.DecodeTicks) == chunk.Timestamp
 		}) {
@@ -101,7 +95,7 @@ func TestInputWithoutTablesFails(t *testing.T) {
 	var demuxer demux.Demuxer
 	var err error
 	for range 3 {
-		_, err = demuxer.AddChunk(protocol.NewChunk(0, bytes.Repeat([]byte("text"), protocol.MaxPayloadBytes/4)))
+		err = demuxer.AddChunk(protocol.NewChunk(0, bytes.Repeat([]byte("text"), protocol.MaxPayloadBytes/4)), nil)
 	}
 	require.ErrorIs(t, err, demux.ErrNoProgram)
 }

@@ -1,7 +1,8 @@
 package demux
 
 import (
-	"encoding/binary"
+	"io"
+	"unsafe"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
@@ -17,6 +18,12 @@ const (
 	MaxTrackCount = 9
 )
 
+// These are the sizes in memory. frameStructBytes includes the Format, which may change with each frame.
+const (
+	frameStructBytes                 = int(unsafe.Sizeof(Frame{}) + unsafe.Sizeof(Format{}))
+	entryBytes, markBytes, unitBytes = int(unsafe.Sizeof(mpegts.Entry{})), int(unsafe.Sizeof(protocol.ChunkHeader{})), int(unsafe.Sizeof([]byte{}))
+)
+
 // Format is what a decoder needs besides the frames. It is immutable, and a track keeps its
 // pointer until it changes.
 type Format struct {
@@ -26,6 +33,8 @@ type Format struct {
 	// SampleRate and ChannelCount are set for AAC, Opus, MP2 and MP3.
 	SampleRate, ChannelCount int
 	AAC                      mpeg4audio.AudioSpecificConfig
+	// setBytes is the memory of the parameter sets.
+	setBytes int
 }
 
 // Frame is one picture, or one audio frame. For an audio codec that this package cannot split, it
@@ -63,7 +72,16 @@ func (f Frame) HasMark(flags protocol.ChunkFlags) bool {
 	return false
 }
 
-// CountSampleBytes returns the size of what AppendSample appends.
+// CountHeldBytes returns the memory that the frame keeps alive if it shares none with another.
+func (f Frame) CountHeldBytes() int {
+	byteCount := frameStructBytes + cap(f.Data) + f.Format.setBytes + unitBytes*cap(f.Units) + markBytes*len(f.Marks)
+	for _, entry := range f.Entries {
+		byteCount += entryBytes + len(entry.Descriptors)
+	}
+	return byteCount
+}
+
+// CountSampleBytes returns the size of what WriteSample writes.
 func (f Frame) CountSampleBytes() (byteCount int) {
 	for _, unit := range f.Units {
 		byteCount += len(unit)
@@ -74,13 +92,22 @@ func (f Frame) CountSampleBytes() (byteCount int) {
 	return byteCount
 }
 
-// AppendSample appends Units as FLV and MP4 store them, which is with a 4-byte length before each NAL unit.
-func (f Frame) AppendSample(output []byte) []byte {
+// SampleWriter keeps its first error, and returns it from every later call, as a bufio.Writer does.
+type SampleWriter interface {
+	io.Writer
+	io.ByteWriter
+}
+
+// WriteSample writes Units as FLV and MP4 store them, which is with a 4-byte length before each NAL unit.
+func (f Frame) WriteSample(output SampleWriter) error {
 	for _, unit := range f.Units {
-		if f.Format.Codec.IsVideo {
-			output = binary.BigEndian.AppendUint32(output, uint32(len(unit)))
+		for shift := 24; shift >= 0 && f.Format.Codec.IsVideo; shift -= 8 {
+			_ = output.WriteByte(byte(len(unit) >> shift)) // Write returns the error.
 		}
-		output = append(output, unit...)
+		_, err := output.Write(unit)
+		if err != nil {
+			return err
+		}
 	}
-	return output
+	return nil
 }

@@ -1,13 +1,14 @@
 package demux
 
-import (
-	"slices"
+import "github.com/covey-live/baton/internal/media/mpegts"
 
-	"github.com/covey-live/baton/internal/media/mpegts"
+// A larger PES packet is dropped.
+const (
+	// maxFrameBytes exceeds an intra frame of 4K video at 400 Mbps, and fits an RTMP message.
+	maxFrameBytes = 8 << 20
+	// maxAudioPESBytes is 16 times what the length in a PES header allows.
+	maxAudioPESBytes = 1 << 20
 )
-
-// maxFrameBytes exceeds an intra frame of 4K video at 400 Mbps, and fits an RTMP message. A larger frame is dropped.
-const maxFrameBytes = 8 << 20
 
 // track is the state of one elementary stream.
 type track struct {
@@ -68,7 +69,7 @@ func (d *Demuxer) addPacket(t *track, packet mpegts.Packet) {
 	pes.data = append(pes.data, data...)
 	pes.hasEnded = len(pes.data) == pes.endIndex || (pes.endIndex == 0 && packet.IsStuffed())
 	switch {
-	case len(pes.data)+len(t.remainder) > maxFrameBytes:
+	case len(pes.data)+len(t.remainder) > maxFrameBytes || (t.index != VideoTrack && len(pes.data) > maxAudioPESBytes):
 		t.pes, t.remainder, t.hasKeyframe = pesPacket{}, nil, false
 	case t.index != VideoTrack && pes.endIndex > 0 && len(pes.data) >= pes.endIndex:
 		pes.data = pes.data[:pes.endIndex]
@@ -77,19 +78,17 @@ func (d *Demuxer) addPacket(t *track, packet mpegts.Packet) {
 }
 
 func (d *Demuxer) completePES(t *track) {
-	if !t.pes.isOpen {
+	if !t.pes.isOpen || d.err != nil {
 		return
 	}
 	t.pes.isOpen, t.pes.hasEnded = false, false
 	frame := Frame{Payload: mpegts.Payload{
-		Entries: d.entries, TrackIndex: t.index, Data: slices.Concat(t.remainder, t.pes.data),
+		Entries: d.entries, TrackIndex: t.index,
 		DecodeTicks: t.pes.decodeTicks, PresentationTicks: t.pes.decodeTicks + t.pes.presentationDelay,
 	}}
-	parse := t.parseAudio
 	if t.index == VideoTrack {
-		parse = t.parseVideo
-	}
-	for _, parsed := range parse(frame) {
-		d.queue = append(d.queue, queuedFrame{parsed, t.pes.markCount})
+		d.setError(d.parseVideo(t, frame))
+	} else {
+		d.setError(d.parseAudio(t, frame))
 	}
 }

@@ -2,10 +2,23 @@ package demux
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
+
+const (
+	// maxPrefixBytes of NAL units without a slice wait for the next picture. Of more, only the parameter sets are kept.
+	maxPrefixBytes = 256 << 10
+	// maxFrameUnits allows one slice for each macroblock of 4K video.
+	maxFrameUnits = 1 << 16
+)
+
+var (
+	errTooManyUnits = protocol.Errorf(protocol.CodeBadRequest, "a picture of the stream has more than %d NAL units", maxFrameUnits)
+	errSetCopies    = protocol.Errorf(protocol.CodeBadRequest, "the parameter sets of the stream, with their changes and their copies for keyframes, exceed %d bytes plus %d times its size",
+		mpegts.MaxCopiedSetBytes, mpegts.MaxSetCopyRatio)
 )
 
 var (
@@ -14,16 +27,20 @@ var (
 	delimiters = map[mpegts.Codec][]byte{mpegts.H264: {0, 0, 0, 1, 0x09, 0xf0}, mpegts.H265: {0, 0, 0, 1, 0x46, 0x01, 0x50}}
 )
 
-// parseVideo returns frame with its remaining fields, unless it has no picture that a decoder can decode.
-func (t *track) parseVideo(frame Frame) []Frame {
-	t.remainder = nil
+// parseVideo queues frame with its remaining fields, unless it has no picture that a decoder can decode.
+func (d *Demuxer) parseVideo(t *track, frame Frame) error {
 	codec := t.entry.Codec
+	frame.Data = append(t.remainder, t.pes.data...)
+	searchIndex := max(len(t.remainder)-len(mpegts.StartCode), 0)
+	if codec.HasNALUnits() && len(frame.Data) <= maxPrefixBytes && !containsSlice(codec, frame.Data[searchIndex:]) {
+		t.remainder = frame.Data
+		return nil
+	}
+	t.remainder = nil
 	if codec.HasNALUnits() {
-		frame.Units = splitUnits(codec, frame.Data)
-		hasSlice := t.inspectUnits(&frame)
-		if !hasSlice {
-			t.remainder = frame.Data
-			return nil
+		hasSlice, err := t.inspectUnits(&frame, &d.setCopies)
+		if err != nil || !hasSlice {
+			return err
 		}
 	} else {
 		frame.IsKeyframe = t.pes.isRandomAccess || bytes.HasPrefix(frame.Data, mpegSequenceHeader)
@@ -32,16 +49,20 @@ func (t *track) parseVideo(frame Frame) []Frame {
 		}
 	}
 	t.hasKeyframe = t.hasKeyframe || frame.IsKeyframe
-	if !t.hasKeyframe {
-		return nil
+	if t.hasKeyframe {
+		frame.Format = t.format
+		d.queueFrame(t, frame)
 	}
-	frame.Format = t.format
-	return []Frame{frame}
+	return nil
 }
 
 // inspectUnits finds the same keyframes as mpegts.FrameScanner, and adds the parameter sets that one lacks.
-func (t *track) inspectUnits(frame *Frame) (hasSlice bool) {
+func (t *track) inspectUnits(frame *Frame, setCopies *mpegts.SetCopyLimiter) (hasSlice bool, err error) {
 	codec := t.entry.Codec
+	frame.Units = splitUnits(codec, frame.Data)
+	if len(frame.Units) > maxFrameUnits {
+		return false, errTooManyUnits
+	}
 	var sets mpegts.ParameterSets
 	var hasSPS, isIntra bool
 	for _, unit := range frame.Units {
@@ -53,41 +74,50 @@ func (t *track) inspectUnits(frame *Frame) (hasSlice bool) {
 			break
 		}
 	}
-	t.updateSets(sets)
+	err = t.updateSets(sets, setCopies)
+	if err != nil {
+		return false, err
+	}
 	frame.IsKeyframe = frame.IsKeyframe || (isIntra && hasSPS) || (t.pes.isRandomAccess && (isIntra || hasSPS))
 	frame.IsKeyframe = frame.IsKeyframe && t.sets.IsComplete(codec)
 	if hasSlice && frame.IsKeyframe && !sets.IsComplete(codec) {
-		data := slices.Concat(delimiters[codec], t.sets.EncodeUnits())
+		if !setCopies.AdmitCopy(t.sets) {
+			return false, errSetCopies
+		}
+		data := slices.Grow(slices.Concat(delimiters[codec], t.sets.EncodeUnits()), len(frame.Data))
 		for _, unit := range frame.Units {
 			data = append(append(data, mpegts.StartCode...), unit...)
 		}
 		frame.Data, frame.Units = data, splitUnits(codec, data)
 	}
-	return hasSlice
+	return hasSlice, nil
 }
 
 // updateSets forgets the earlier sets once a frame has a complete new collection, so that the format does not
 // depend on where the Demuxer started.
-func (t *track) updateSets(sets mpegts.ParameterSets) {
+func (t *track) updateSets(sets mpegts.ParameterSets, setCopies *mpegts.SetCopyLimiter) error {
 	codec := t.entry.Codec
-	if len(sets) == 0 {
-		return
+	isComplete := sets.IsComplete(codec)
+	if t.sets.Includes(sets) && (!isComplete || len(sets) == len(t.sets)) {
+		return nil
 	}
-	if !sets.IsComplete(codec) {
+	if !isComplete {
 		sets = t.sets.Merge(sets)
 	}
-	if maps.Equal(sets, t.sets) {
-		return
+	if !setCopies.AdmitCopy(sets) {
+		return errSetCopies
 	}
-	t.sets, t.format = sets, &Format{Codec: codec}
+	t.sets, t.format = sets, &Format{Codec: codec, setBytes: sets.CountBytes()}
 	lists := [...]*[][]byte{mpegts.NALVideoParameters: &t.format.VPS, mpegts.NALSequenceParameters: &t.format.SPS, mpegts.NALPictureParameters: &t.format.PPS}
 	for _, unit := range splitUnits(codec, sets.EncodeUnits()) {
 		list := lists[mpegts.ClassifyNAL(codec, unit[0])]
 		*list = append(*list, unit)
 	}
+	return nil
 }
 
-// splitUnits returns the NAL units of an Annex B byte stream, except delimiters.
+// splitUnits returns the NAL units of an Annex B byte stream, except delimiters. It stops at twice
+// maxFrameUnits, which leaves room for added parameter sets.
 func splitUnits(codec mpegts.Codec, data []byte) (units [][]byte) {
 	_, data, _ = bytes.Cut(data, mpegts.StartCode)
 	for unit := range bytes.SplitSeq(data, mpegts.StartCode) {
@@ -95,6 +125,22 @@ func splitUnits(codec mpegts.Codec, data []byte) (units [][]byte) {
 		if len(unit) > 0 && mpegts.ClassifyNAL(codec, unit[0]) != mpegts.NALDelimiter {
 			units = append(units, unit)
 		}
+		if len(units) == 2*maxFrameUnits {
+			break
+		}
 	}
 	return units
+}
+
+// containsSlice reads only the first byte of each NAL unit.
+func containsSlice(codec mpegts.Codec, data []byte) bool {
+	for {
+		_, data, _ = bytes.Cut(data, mpegts.StartCode)
+		if len(data) == 0 {
+			return false
+		}
+		if kind := mpegts.ClassifyNAL(codec, data[0]); kind == mpegts.NALSlice || kind == mpegts.NALKeyframeSlice {
+			return true
+		}
+	}
 }

@@ -1,15 +1,25 @@
 package feed
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
-// Budget bounds the memory that the outputs of a node hold for their streams. It is safe for concurrent use.
+// Budget bounds the memory that the outputs of a node hold for their streams, and their CPU time. Above MaxBytes
+// it evicts the largest account, whichever has grown. It is safe for concurrent use.
 type Budget struct {
-	MaxBytes  int64
+	MaxBytes int64
+	// CPUShare may be nil.
+	CPUShare  *budget.Budget
 	usedBytes atomic.Int64
+
+	mutex sync.Mutex
+	// accounts maps each open account to whether it is evicted.
+	accounts map[*Account]bool
 }
 
 // GetUsedBytes returns the usage of all accounts.
@@ -27,25 +37,64 @@ func (b *Budget) newError(usedBytes int64) error {
 	return protocol.Errorf(protocol.CodeOverloaded, "the outputs of this node hold %d bytes of frames, and their limit is %d", usedBytes, b.MaxBytes)
 }
 
-// Account is the part of a Budget that one goroutine uses. It must be closed.
-type Account struct {
-	budget    *Budget
-	usedBytes int
+// evictLargestAccount does nothing if the accounts that are already evicted will release enough.
+func (b *Budget) evictLargestAccount() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var largest *Account
+	var totalBytes, largestBytes int64
+	for account, isEvicted := range b.accounts {
+		if usedBytes := account.usedBytes.Load(); !isEvicted {
+			totalBytes += usedBytes
+			if usedBytes > largestBytes {
+				largest, largestBytes = account, usedBytes
+			}
+		}
+	}
+	if totalBytes > b.MaxBytes {
+		b.accounts[largest] = true
+		largest.cancel(b.newError(totalBytes))
+	}
 }
 
-// OpenAccount returns an account without usage.
-func (b *Budget) OpenAccount() *Account { return &Account{budget: b} }
+// Account is the part of a Budget that one goroutine uses. It must be closed.
+type Account struct {
+	// Pacer must be paused before each wait for I/O.
+	*budget.Pacer
+	budget    *Budget
+	cancel    context.CancelCauseFunc
+	usedBytes atomic.Int64
+}
 
-// SetUsage fails if byteCount is a growth beyond the budget.
-func (a *Account) SetUsage(byteCount int) error {
-	growth := int64(byteCount - a.usedBytes)
-	a.usedBytes = byteCount
-	totalBytes := a.budget.usedBytes.Add(growth)
-	if growth > 0 && totalBytes > a.budget.MaxBytes {
-		return a.budget.newError(totalBytes)
+// OpenAccount returns an account without usage, and a context that ends with protocol.CodeOverloaded at its eviction.
+func (b *Budget) OpenAccount(ctx context.Context) (context.Context, *Account) {
+	account := &Account{Pacer: budget.NewPacer(b.CPUShare), budget: b}
+	ctx, account.cancel = context.WithCancelCause(ctx)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.accounts == nil {
+		b.accounts = map[*Account]bool{}
 	}
-	return nil
+	b.accounts[account] = false
+	return ctx, account
+}
+
+// ChargeStep precedes each step of the work. It sets the usage to heldBytes, and waits for the CPU share.
+// ctx must derive from that of OpenAccount.
+func (a *Account) ChargeStep(ctx context.Context, heldBytes int) error {
+	growth := int64(heldBytes) - a.usedBytes.Swap(int64(heldBytes))
+	if growth != 0 && a.budget.usedBytes.Add(growth) > a.budget.MaxBytes && growth > 0 {
+		a.budget.evictLargestAccount()
+	}
+	return a.WaitForTurn(ctx)
 }
 
 // Close releases the usage.
-func (a *Account) Close() { _ = a.SetUsage(0) } // Only a growth fails.
+func (a *Account) Close() {
+	a.Pause()
+	a.cancel(nil)
+	a.budget.usedBytes.Add(-a.usedBytes.Swap(0))
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	delete(a.budget.accounts, a)
+}

@@ -5,6 +5,7 @@
 //     last maxLag, within maxRetainedBytes. A subscriber that needs an earlier one skips to a keyframe.
 //   - A subscriber's frames start at a keyframe, and their times are continuous across sessions.
 //   - After a failure of the source, such as a deletion, a subscriber gets no further frame.
+//   - A frame is charged to the Budget until neither the Feed nor a subscriber holds it.
 package feed
 
 import (
@@ -23,9 +24,13 @@ const (
 	maxLag = 3 * time.Second
 	// maxRetainedBytes holds 10 s of a 50 Mbps stream.
 	maxRetainedBytes = 64 << 20
-	// frameOverheadBytes covers an entry, and unitOverheadBytes a slice header.
-	frameOverheadBytes, unitOverheadBytes = 256, 24
+	// maxPinnedBytes limits the dropped frames that slow subscribers are still sending.
+	maxPinnedBytes = 64 << 20
+	// entryOverheadBytes covers an entry without its original frame.
+	entryOverheadBytes = 224
 )
+
+var errTooSlow = protocol.Errorf(protocol.CodeOverloaded, "this reader is more than %v behind, and such readers of the stream hold more than %d bytes of frames", maxLag, maxPinnedBytes)
 
 // Source is the committed log of one broadcast, from a keyframe on.
 type Source interface {
@@ -39,10 +44,10 @@ type entry struct {
 	original, shifted demux.Frame
 	isKept            bool
 	arrivalTime       time.Time
-}
-
-func (e *entry) countBytes() int {
-	return len(e.original.Data) + frameOverheadBytes + unitOverheadBytes*len(e.original.Units)
+	byteCount         int
+	// holderCount counts the subscribers that have the frame in their batch. It and isDropped require the Feed's mutex.
+	holderCount int
+	isDropped   bool
 }
 
 // Feed holds the recent frames of one broadcast. It is safe for concurrent use.
@@ -52,6 +57,9 @@ type Feed struct {
 	entries       []*entry
 	firstNumber   int64
 	retainedBytes int
+	// pinnedBytes counts the dropped entries that have a holder.
+	pinnedBytes   int
+	subscriptions map[*Subscription]struct{}
 	// joinNumber is that of the latest keyframe, or of the frame with the mark before it. It is -1 if there is none.
 	joinNumber int64
 	// markNumber is that of the last frame with a mark if no picture has followed it, and otherwise -1.
@@ -65,48 +73,17 @@ type Feed struct {
 }
 
 // New returns a Feed without frames.
-func New() *Feed { return &Feed{joinNumber: -1, markNumber: -1, changed: make(chan struct{})} }
-
-// Run demultiplexes source, and closes it. It returns io.EOF at the end of the broadcast.
-func (f *Feed) Run(ctx context.Context, source Source, budget *Budget) (err error) {
-	defer source.Close()
-	defer func() { f.setResult(err) }()
-	var demuxer demux.Demuxer
-	var timeline demux.Timeline
-	account := budget.OpenAccount()
-	defer account.Close()
-	for err == nil {
-		var frames []demux.Frame
-		frames, err = readFrames(ctx, source, &demuxer)
-		retainedBytes := f.addFrames(frames, demuxer.GetEndOffset(), &timeline, time.Now())
-		if err == nil {
-			err = account.SetUsage(retainedBytes + demuxer.CountHeldBytes())
-		}
-	}
-	return err
+func New() *Feed {
+	return &Feed{subscriptions: map[*Subscription]struct{}{}, joinNumber: -1, markNumber: -1, changed: make(chan struct{})}
 }
 
-func readFrames(ctx context.Context, source Source, demuxer *demux.Demuxer) (frames []demux.Frame, err error) {
-	chunks, err := source.ReadChunks(ctx)
-	if errors.Is(err, io.EOF) {
-		return demuxer.Flush(), err
-	}
-	for _, chunk := range chunks {
-		completed, err := demuxer.AddChunk(chunk)
-		if err != nil {
-			return nil, err
-		}
-		frames = append(frames, completed...)
-	}
-	return frames, err
-}
-
-func (f *Feed) addFrames(frames []demux.Frame, readOffset protocol.Offset, timeline *demux.Timeline, now time.Time) (retainedBytes int) {
+// addEntries takes the end of the chunks whose frames are all added, or 0. It returns the memory that the Feed and its subscribers hold.
+func (f *Feed) addEntries(entries []*entry, readOffset protocol.Offset, now time.Time) (heldBytes int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, frame := range frames {
-		added, number := &entry{original: frame, arrivalTime: now}, f.getEndNumber()
-		added.shifted, added.isKept = timeline.ShiftFrame(frame)
+	for _, added := range entries {
+		frame, number := &added.original, f.getEndNumber()
+		added.arrivalTime = now
 		if len(frame.Marks) > 0 {
 			f.markNumber = number
 		}
@@ -119,31 +96,60 @@ func (f *Feed) addFrames(frames []demux.Frame, readOffset protocol.Offset, timel
 		if frame.IsMainTrack() {
 			f.markNumber = -1
 		}
-		f.entries, f.retainedBytes = append(f.entries, added), f.retainedBytes+added.countBytes()
+		f.entries, f.retainedBytes = append(f.entries, added), f.retainedBytes+added.byteCount
 	}
-	f.readOffset = readOffset
+	if readOffset != 0 {
+		f.readOffset = readOffset
+	}
 	f.trimEntries(now)
-	if len(frames) > 0 {
+	if f.pinnedBytes > maxPinnedBytes {
+		f.evictSubscribers(errTooSlow)
+	}
+	if len(entries) > 0 {
 		f.notifySubscribers()
 	}
-	return f.retainedBytes
+	return f.retainedBytes + f.pinnedBytes
 }
 
 func (f *Feed) trimEntries(now time.Time) {
 	for len(f.entries) > 0 && (f.retainedBytes > maxRetainedBytes || (f.firstNumber != f.joinNumber && now.Sub(f.entries[0].arrivalTime) > maxLag)) {
-		f.retainedBytes -= f.entries[0].countBytes()
-		f.entries[0] = nil
-		f.entries, f.firstNumber = f.entries[1:], f.firstNumber+1
+		f.dropFirstEntry()
 	}
+}
+
+func (f *Feed) dropFirstEntry() {
+	first := f.entries[0]
+	first.isDropped, f.retainedBytes = true, f.retainedBytes-first.byteCount
+	if first.holderCount > 0 {
+		f.pinnedBytes += first.byteCount
+	}
+	f.entries[0] = nil
+	f.entries, f.firstNumber = f.entries[1:], f.firstNumber+1
 	if f.joinNumber < f.firstNumber {
 		f.joinNumber = -1
 	}
 }
 
+// evictSubscribers ends those that hold a dropped frame. It requires the mutex.
+func (f *Feed) evictSubscribers(cause error) {
+	for s := range f.subscriptions {
+		if s.onEviction != nil && len(s.heldEntries) > 0 && s.heldEntries[0].isDropped {
+			s.onEviction(cause)
+		}
+	}
+}
+
+// setResult releases all frames unless err is the end of the broadcast.
 func (f *Feed) setResult(err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.err = err
+	if f.hasFailed() {
+		for len(f.entries) > 0 {
+			f.dropFirstEntry()
+		}
+		f.evictSubscribers(err)
+	}
 	f.notifySubscribers()
 }
 

@@ -134,18 +134,24 @@ func TestDeletionEndsASubscriberBeforeItsRemainingFrames(t *testing.T) {
 	})
 }
 
-func TestBudgetRefusesAFurtherStreamAndEndsOneThatOutgrowsIt(t *testing.T) {
+func TestBudgetRefusesAFurtherStreamAndEvictsTheLargestAccount(t *testing.T) {
 	budget := &feed.Budget{MaxBytes: 1 << 30}
 	runWithHub(t, budget, io.EOF, func(t *testing.T, hub *feed.Hub) {
-		admitted, other := subscribe(t, hub, "news"), budget.OpenAccount()
+		admitted := subscribe(t, hub, "news")
+		ctx, other := budget.OpenAccount(t.Context())
 		defer other.Close()
-		require.NoError(t, other.SetUsage(7<<27))
+		require.NoError(t, other.ChargeStep(ctx, 1<<30))
 		_, _, err := hub.Subscribe(t.Context(), "sports")
 		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
-		_, err = readPictures(t, subscribe(t, hub, "news"), 1)
-		require.NoError(t, err)
-		require.Error(t, other.SetUsage(1<<30))
 		_, err = readPictures(t, admitted, 200)
+		require.ErrorIs(t, err, io.EOF)
+		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(context.Cause(ctx)))
+	})
+}
+
+func TestStreamThatOutgrowsTheBudgetLosesItsSubscribers(t *testing.T) {
+	runWithHub(t, &feed.Budget{MaxBytes: 64 << 10}, io.EOF, func(t *testing.T, hub *feed.Hub) {
+		_, err := readPictures(t, subscribe(t, hub, "news"), 200)
 		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
 	})
 }

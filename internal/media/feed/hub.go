@@ -57,7 +57,10 @@ func (h *Hub) Subscribe(ctx context.Context, stream string) (subscription *Subsc
 	if subscription.nextNumber == 0 {
 		subscription.SourceOffset = new(shared.start)
 	}
-	return subscription, sync.OnceFunc(func() { h.releaseFeed(stream, shared) }), nil
+	return subscription, sync.OnceFunc(func() {
+		subscription.close()
+		h.releaseFeed(stream, shared)
+	}), nil
 }
 
 // CountFeeds returns the number of streams that are being demultiplexed.
@@ -89,15 +92,21 @@ func (h *Hub) acquireFeed(stream string) (*sharedFeed, error) {
 }
 
 func (h *Hub) runFeed(ctx context.Context, stream string, shared *sharedFeed) {
+	ctx, account := h.budget.OpenAccount(ctx)
+	defer account.Close()
 	source, start, err := h.open(ctx, stream)
 	shared.start, shared.openErr = start, err
 	close(shared.opened)
 	if err == nil {
-		_ = shared.Run(ctx, source, h.budget) // The subscribers get the error.
+		err = shared.Run(ctx, source, account)
 	}
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	h.removeFeed(stream, shared)
+	h.mutex.Unlock()
+	if IsEnd(err) { // The frames stay charged while subscribers read them.
+		<-ctx.Done()
+		shared.setResult(context.Cause(ctx))
+	}
 }
 
 func (h *Hub) releaseFeed(stream string, shared *sharedFeed) {

@@ -16,6 +16,8 @@ const (
 	maxJoinWait = 2500 * time.Millisecond
 	// maxBatchBytes, or one frame, is what a blocked subscriber holds.
 	maxBatchBytes = 64 << 10
+	// maxOriginalBatchBytes replaces it for ReadOriginals, whose subscriber does no I/O.
+	maxOriginalBatchBytes = 4 << 20
 )
 
 // ErrOverrun fails ReadOriginals if the Feed has dropped the next frame.
@@ -37,13 +39,55 @@ type Subscription struct {
 	keyframe    mpegts.Payload
 	readOffset  protocol.Offset
 	batch       []*demux.Frame
+	keepsFrames bool
+
+	// These require the Feed's mutex. heldEntries are those of batch and of the kept frames, oldest first.
+	heldEntries []*entry
+	onEviction  func(cause error)
 }
 
 // Subscribe returns a subscription that starts at the next keyframe.
 func (f *Feed) Subscribe() *Subscription {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return &Subscription{feed: f, nextNumber: f.getJoinNumber(), joinDeadline: time.Now().Add(maxJoinWait)}
+	s := &Subscription{feed: f, nextNumber: f.getJoinNumber(), joinDeadline: time.Now().Add(maxJoinWait)}
+	f.subscriptions[s] = struct{}{}
+	return s
+}
+
+// SetEvictionHandler sets the function that interrupts a subscriber whose frames must be released. It must not block.
+func (s *Subscription) SetEvictionHandler(onEviction func(cause error)) {
+	s.feed.mutex.Lock()
+	defer s.feed.mutex.Unlock()
+	s.onEviction = onEviction
+}
+
+// KeepFrames extends the validity of the frames that were read, to the end of that of the next batch.
+func (s *Subscription) KeepFrames() { s.keepsFrames = true }
+
+func (s *Subscription) close() {
+	s.feed.mutex.Lock()
+	defer s.feed.mutex.Unlock()
+	s.releaseEntries()
+	delete(s.feed.subscriptions, s)
+}
+
+// holdFrame adds frame, which is part of next, to the batch. It requires the Feed's mutex.
+func (s *Subscription) holdFrame(next *entry, frame *demux.Frame) {
+	next.holderCount++
+	s.batch, s.heldEntries = append(s.batch, frame), append(s.heldEntries, next)
+}
+
+// releaseEntries requires the Feed's mutex.
+func (s *Subscription) releaseEntries() {
+	for _, held := range s.heldEntries {
+		held.holderCount--
+		if held.holderCount == 0 && held.isDropped {
+			s.feed.pinnedBytes -= held.byteCount
+		}
+	}
+	clear(s.heldEntries)
+	s.heldEntries = s.heldEntries[:0]
 }
 
 // SkipToKeyframe continues at the latest keyframe, or at the next one if that was already read.
@@ -71,10 +115,14 @@ func (s *Subscription) ReadOriginals(ctx context.Context, timeout <-chan time.Ti
 		if s.nextNumber < f.firstNumber {
 			return ErrOverrun
 		}
-		for _, next := range f.entries[s.nextNumber-f.firstNumber:] {
-			s.batch = append(s.batch, &next.original)
+		for byteCount := 0; s.nextNumber < f.getEndNumber() && byteCount < maxOriginalBatchBytes; s.nextNumber++ {
+			next := f.entries[s.nextNumber-f.firstNumber]
+			s.holdFrame(next, &next.original)
+			byteCount += next.byteCount
 		}
-		s.nextNumber, s.readOffset = f.getEndNumber(), f.readOffset
+		if s.nextNumber == f.getEndNumber() {
+			s.readOffset = f.readOffset
+		}
 		return nil
 	})
 }
@@ -86,6 +134,7 @@ func (s *Subscription) GetReadOffset() protocol.Offset { return s.readOffset }
 func (s *Subscription) waitForBatch(ctx context.Context, timeout <-chan time.Time, collect func() error) ([]*demux.Frame, error) {
 	clear(s.batch)
 	s.batch = s.batch[:0]
+	defer func() { s.keepsFrames = false }()
 	for ctx.Err() == nil {
 		changed, err := s.collectBatch(collect)
 		if err != nil || len(s.batch) > 0 {
@@ -110,6 +159,9 @@ func (s *Subscription) collectBatch(collect func() error) (changed <-chan struct
 	f := s.feed
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if !s.keepsFrames {
+		s.releaseEntries()
+	}
 	if f.hasFailed() {
 		return nil, f.err
 	}
@@ -135,7 +187,8 @@ func (s *Subscription) collectShifted() {
 		next := f.entries[s.nextNumber-f.firstNumber]
 		isAccepted := next.isKept && s.acceptFrame(&next.shifted)
 		if isAccepted {
-			s.batch, byteCount = append(s.batch, &next.shifted), byteCount+len(next.shifted.Data)
+			s.holdFrame(next, &next.shifted)
+			byteCount += next.byteCount
 		}
 	}
 }

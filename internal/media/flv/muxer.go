@@ -28,7 +28,7 @@ type Muxer struct {
 	startTicks int64
 	// formats has the format of each track's last sequence header.
 	formats [demux.FirstAudioTrack + 1]*demux.Format
-	body    []byte
+	header  []byte
 }
 
 // GetCodecID returns the value of codec in onMetaData, or 0 if a Muxer omits it.
@@ -65,9 +65,9 @@ func (m *Muxer) IsCarried(frame *demux.Frame) bool {
 	}
 }
 
-// WriteFrame passes the tags of frame to write, which must not retain them. It omits audio that FLV
-// cannot carry, and fails if that applies to the main track.
-func (m *Muxer) WriteFrame(frame *demux.Frame, write func(Tag) error) error {
+// WriteFrame passes the tags of frame to write, which must not retain them. If sample is not nil, the body
+// continues with its WriteSample. It omits audio that FLV cannot carry, and fails if that applies to the main track.
+func (m *Muxer) WriteFrame(frame *demux.Frame, write func(tag Tag, sample *demux.Frame) error) error {
 	isCarried := m.IsCarried(frame)
 	if !isCarried && frame.IsMainTrack() {
 		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry %s, expected H.264, H.265, AAC with a channel layout, Opus or MP3; use SRT", frame.Format.Codec.Name)
@@ -90,14 +90,14 @@ func (m *Muxer) WriteFrame(frame *demux.Frame, write func(Tag) error) error {
 		}
 		m.formats[frame.TrackIndex] = frame.Format
 		tag.Body = append(appendTagHeader(nil, frame, packetConfiguration, 0), record...)
-		err = write(tag)
+		err = write(tag, nil)
 		if err != nil {
 			return err
 		}
 	}
-	m.body = frame.AppendSample(appendTagHeader(m.body[:0], frame, packetFrame, m.convertTicks(frame.PresentationTicks)-tag.Milliseconds))
-	tag.Body = m.body
-	return write(tag)
+	m.header = appendTagHeader(m.header[:0], frame, packetFrame, m.convertTicks(frame.PresentationTicks)-tag.Milliseconds)
+	tag.Body = m.header
+	return write(tag, frame)
 }
 
 func (m *Muxer) convertTicks(ticks int64) (milliseconds uint32) {

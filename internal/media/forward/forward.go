@@ -95,7 +95,9 @@ func Run(ctx context.Context, source feed.Source, targets []Target, report func(
 		senders.Wait()
 		cancel()
 	}()
-	err := frames.Run(ctx, source, &feed.Budget{MaxBytes: math.MaxInt64})
+	feedCtx, account := (&feed.Budget{MaxBytes: math.MaxInt64}).OpenAccount(ctx)
+	defer account.Close()
+	err := frames.Run(feedCtx, source, account)
 	isStopped := ctx.Err() != nil
 	if !feed.IsEnd(err) {
 		cancel()

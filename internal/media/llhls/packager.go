@@ -1,6 +1,7 @@
 package llhls
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
@@ -19,6 +20,15 @@ const (
 	// The times after a discontinuity lie above all those before it, because ffmpeg discards a fragment
 	// that steps back. The cycle keeps them exact in the floating-point seconds of a browser.
 	timelineDistanceTicks, timelineCycleLength = 60 * 60 * 60 * mpegts.ClockRate, 4096
+	// maxPartBytes exceeds a part at 1 Gbit/s. Its encoding takes twice as much again.
+	maxPartBytes = 32 << 20
+	// maxWindowParts last 14 minutes, and take about 1 MB in a playlist.
+	maxWindowParts = 4096
+)
+
+var (
+	errPartTooLarge = protocol.Errorf(protocol.CodeBadRequest, "the frames of one part of live.m3u8, which is 0.2 s of the stream, take more than %d bytes", maxPartBytes)
+	errTooManyParts = protocol.Errorf(protocol.CodeBadRequest, "a segment of live.m3u8 has more than %d parts; shorten the keyframe interval", maxWindowParts)
 )
 
 // initSegment is immutable. Its name is a hash of its data.
@@ -53,6 +63,8 @@ type segment struct {
 type packager struct {
 	// first is the segment at which it starts.
 	first hls.Segment
+	// chargePart, if not nil, follows each new part, since one frame can release many. It may call trimSegments.
+	chargePart func() error
 	// segments has the segments whose initialization segment is known. Only the last may be incomplete.
 	segments []segment
 	// formats belongs to the last of segments, and latestFormats to the last frames.
@@ -72,9 +84,9 @@ type packager struct {
 	partFrames          []*demux.Frame
 	firstMain, lastMain *demux.Frame
 	stepTicks           int64
-	// heldBytes counts nextFrames and partFrames.
-	heldBytes int
-	err       error
+	// nextBytes is the memory of nextFrames, and partBytes that of partFrames.
+	nextBytes, partBytes int
+	err                  error
 }
 
 func (p *packager) addFrame(frame *demux.Frame) error {
@@ -102,13 +114,11 @@ func (p *packager) addFrame(frame *demux.Frame) error {
 	return p.err
 }
 
-// adoptAudioFormat keeps the last audio format of frames, which precede first.
-func (p *packager) adoptAudioFormat(frames []demux.Frame) {
-	for _, frame := range frames {
-		isCarried, _ := mp4.CheckFrame(&frame) // addFrame reports a main track that is not carried.
-		if isCarried && frame.TrackIndex == demux.FirstAudioTrack {
-			p.latestFormats[frame.TrackIndex] = frame.Format
-		}
+// adoptAudioFormat keeps the format of frame, which precedes first, if that is audio.
+func (p *packager) adoptAudioFormat(frame *demux.Frame) {
+	isCarried, _ := mp4.CheckFrame(frame) // addFrame reports a main track that is not carried.
+	if isCarried && frame.TrackIndex == demux.FirstAudioTrack {
+		p.latestFormats[frame.TrackIndex] = frame.Format
 	}
 }
 
@@ -149,7 +159,7 @@ func (p *packager) addFrameToNext(frame *demux.Frame) {
 		p.latestFormats[frame.TrackIndex] = frame.Format
 	}
 	p.hasNextMain = p.hasNextMain || frame.IsMainTrack()
-	p.nextFrames, p.heldBytes = append(p.nextFrames, frame), p.heldBytes+len(frame.Data)
+	p.nextFrames, p.nextBytes = append(p.nextFrames, frame), p.nextBytes+frame.CountHeldBytes()
 }
 
 // openNext makes next the open segment. One without frames is listed without parts, so that the numbers stay consecutive.
@@ -162,12 +172,13 @@ func (p *packager) openNext() {
 	if videoIndex >= 0 && p.latestFormats[demux.FirstAudioTrack] == nil {
 		p.latestFormats[demux.FirstAudioTrack] = guessAudioFormat(p.nextFrames[videoIndex])
 	}
-	p.formats = p.latestFormats
-	data, err := p.formats.EncodeInit()
-	if err != nil {
-		p.err = err
+	if len(p.segments) > 0 && p.formats == p.latestFormats {
+		p.next.init = p.segments[len(p.segments)-1].init
+	} else {
+		p.formats = p.latestFormats
+		data, err := p.formats.EncodeInit()
+		p.next.init, p.err = &initSegment{computeHash(data), getAudioName(p.formats[demux.FirstAudioTrack]), data}, cmp.Or(p.err, err)
 	}
-	p.next.init = &initSegment{computeHash(data), getAudioName(p.formats[demux.FirstAudioTrack]), data}
 	if videoIndex >= 0 && !p.silence.hasStarted && p.formats[demux.FirstAudioTrack] != nil {
 		hasAudio := slices.ContainsFunc(p.nextFrames, func(frame *demux.Frame) bool {
 			return frame.TrackIndex == demux.FirstAudioTrack && p.formats.CanDecode(frame)
@@ -176,9 +187,12 @@ func (p *packager) openNext() {
 	}
 	p.next.stateHash = computeHash(append(p.formats.DescribeTracks(), p.silence.describeState()...))
 	frames := p.nextFrames
-	p.segments, p.next, p.nextFrames, p.heldBytes = append(p.segments, *p.next), nil, nil, 0
-	for _, frame := range frames {
-		p.addFrameToPart(frame)
+	p.segments, p.next, p.nextFrames = append(p.segments, *p.next), nil, nil
+	for index, frame := range frames {
+		frames[index], p.nextBytes = nil, p.nextBytes-frame.CountHeldBytes()
+		if p.err == nil {
+			p.addFrameToPart(frame)
+		}
 	}
 }
 
@@ -201,7 +215,10 @@ func (p *packager) addFrameToPart(frame *demux.Frame) {
 		}
 		p.lastMain = frame
 	}
-	p.partFrames, p.heldBytes = append(p.partFrames, frame), p.heldBytes+len(frame.Data)
+	p.partFrames, p.partBytes = append(p.partFrames, frame), p.partBytes+frame.CountHeldBytes()
+	if p.partBytes > maxPartBytes {
+		p.err = cmp.Or(p.err, errPartTooLarge)
+	}
 }
 
 // closeSegment completes the open segment, if there is one. successor is the next frame of the main track, or nil if that is unknown.
@@ -235,15 +252,16 @@ func (p *packager) closePart(endTicks int64) {
 		SequenceNumber: uint32(open.Media<<partNumberBits) + uint32(len(open.parts)) + 1,
 		Frames:         frames, EndTicks: endTicks, ShiftTicks: int64(1+open.Discontinuity%timelineCycleLength) * timelineDistanceTicks,
 	})
-	if err != nil {
-		p.err = err
-	}
+	p.err = cmp.Or(p.err, err)
 	added := part{slices.Clone(data), max(mpegts.ConvertTicks(endTicks-p.firstMain.DecodeTicks), time.Millisecond), p.firstMain.IsJoinPoint()}
 	open.parts, open.duration, open.byteCount = append(open.parts, added), open.duration+added.duration, open.byteCount+len(data)
-	for _, frame := range p.partFrames {
-		p.heldBytes -= len(frame.Data)
+	p.partFrames, p.partBytes, p.firstMain, p.lastMain = nil, 0, nil, nil
+	if len(open.parts) > maxWindowParts {
+		p.err = cmp.Or(p.err, errTooManyParts)
 	}
-	p.partFrames, p.firstMain, p.lastMain = nil, nil, nil
+	if p.err == nil && p.chargePart != nil {
+		p.err = p.chargePart()
+	}
 }
 
 // listLiveSegments returns a copy of segments. Until the timeline after a discontinuity has a part, it has the state
@@ -271,25 +289,30 @@ func (p *packager) finish(isFinal bool) {
 	if isFinal {
 		p.openNext()
 	} else {
-		p.partFrames, p.firstMain, p.lastMain = nil, nil, nil
+		p.partFrames, p.partBytes, p.firstMain, p.lastMain = nil, 0, nil, nil
 	}
 	p.closeSegment(nil)
 }
 
-// trimSegments keeps windowDuration and three times the longest segment, within maxWindowBytes.
+// trimSegments keeps windowDuration and three times the longest segment, within the limits of a window.
 // It returns the bytes that the packager holds.
 func (p *packager) trimSegments() (byteCount int) {
 	var completeDuration time.Duration
+	var partCount, trimmedCount int
 	for _, kept := range p.segments {
-		byteCount += kept.byteCount
+		byteCount, partCount = byteCount+kept.byteCount, partCount+len(kept.parts)
 		if kept.isComplete {
 			completeDuration += kept.duration
 		}
 	}
 	minDuration := max(windowDuration, 3*computeTargetDuration(p.segments))
-	for len(p.segments) > 1 && (completeDuration-p.segments[0].duration >= minDuration || byteCount > maxWindowBytes || len(p.segments) > maxWindowSegments) {
-		completeDuration, byteCount = completeDuration-p.segments[0].duration, byteCount-p.segments[0].byteCount
-		p.segments = slices.Delete(p.segments, 0, 1)
+	for ; trimmedCount < len(p.segments)-1; trimmedCount++ {
+		first := &p.segments[trimmedCount]
+		if completeDuration-first.duration < minDuration && byteCount <= maxWindowBytes && partCount <= maxWindowParts && len(p.segments)-trimmedCount <= maxWindowSegments {
+			break
+		}
+		completeDuration, byteCount, partCount = completeDuration-first.duration, byteCount-first.byteCount, partCount-len(first.parts)
 	}
-	return byteCount + p.heldBytes
+	p.segments = slices.Delete(p.segments, 0, trimmedCount)
+	return byteCount + p.nextBytes + p.partBytes
 }

@@ -23,19 +23,11 @@ func packageChunks(t *testing.T, chunks []protocol.Chunk, sequence hls.Sequence)
 }
 
 func runPackager(t *testing.T, p *packager, chunks []protocol.Chunk) []segment {
-	var demuxer demux.Demuxer
-	addFrames := func(frames []demux.Frame, err error) {
-		require.NoError(t, err)
-		for _, frame := range frames {
-			require.NoError(t, p.addFrame(&frame))
-		}
+	for _, frame := range mediatest.Demultiplex(t, chunks...) {
+		require.NoError(t, p.addFrame(&frame))
 	}
-	for _, chunk := range chunks {
-		addFrames(demuxer.AddChunk(chunk))
-	}
-	addFrames(demuxer.Flush(), nil)
 	p.finish(true)
-	require.Zero(t, p.heldBytes)
+	require.Zero(t, p.nextBytes+p.partBytes)
 	return p.segments
 }
 
@@ -120,8 +112,8 @@ func TestSegmentBeforeADiscontinuityIsListedAsCompleteOnlyWithItsTag(t *testing.
 	var demuxer demux.Demuxer
 	p, previous := new(packager), []segment(nil)
 	for _, chunk := range mediatest.SplitLog(t, input, input) {
-		frames, err := demuxer.AddChunk(chunk)
-		require.NoError(t, err)
+		var frames []demux.Frame
+		require.NoError(t, demuxer.AddChunk(chunk, mediatest.CollectFrames(&frames)))
 		for _, frame := range frames {
 			require.NoError(t, p.addFrame(&frame))
 			segments := p.listLiveSegments()

@@ -9,7 +9,7 @@ import (
 	"github.com/covey-live/baton/internal/media/mpegts"
 )
 
-// maxSilenceTicks is the duration of the longest segment. A longer gap is a jump of the timestamps.
+// maxSilenceTicks is the duration of the longest segment. It limits the silence of one part, in which further gaps are jumps of the timestamps.
 const maxSilenceTicks = 60 * mpegts.ClockRate
 
 // silenceFiller fills the pauses of the audio beside a video track: a browser plays only times that both tracks have.
@@ -39,7 +39,7 @@ func (f *silenceFiller) describeState() []byte { return fmt.Append(nil, *f) }
 // fillPart returns the frames of a part with silence, and without audio at times that already have silence.
 // Its video ends at videoTicks, and all its audio has format.
 func (f *silenceFiller) fillPart(frames []*demux.Frame, format *demux.Format, videoTicks int64) (filled []*demux.Frame) {
-	var batchTicks int64
+	batchTicks, remainingTicks := int64(0), int64(maxSilenceTicks)
 	for _, frame := range frames {
 		if frame.TrackIndex == demux.FirstAudioTrack {
 			batchTicks += frame.DurationTicks
@@ -48,7 +48,7 @@ func (f *silenceFiller) fillPart(frames []*demux.Frame, format *demux.Format, vi
 				continue
 			}
 			if f.endsWithSilence || frame.DecodeTicks-f.endTicks >= hls.MinStartGapTicks {
-				filled = f.appendSilence(filled, format, frame.DecodeTicks)
+				filled = f.appendSilence(filled, format, frame.DecodeTicks, &remainingTicks)
 			}
 			f.endTicks, f.endsWithSilence = frame.DecodeTicks+frame.DurationTicks, false
 		}
@@ -56,21 +56,22 @@ func (f *silenceFiller) fillPart(frames []*demux.Frame, format *demux.Format, vi
 	}
 	if videoTicks > f.pauseTicks {
 		f.pauseTicks = videoTicks
-		filled = f.appendSilence(filled, format, videoTicks-hls.MinAudioGapTicks)
+		filled = f.appendSilence(filled, format, videoTicks-hls.MinAudioGapTicks, &remainingTicks)
 	}
 	return filled
 }
 
 // appendSilence appends the frames between f.endTicks and endTicks, each rounded to the nearest multiple of their
-// duration. Their times therefore do not depend on the start of the pause.
-func (f *silenceFiller) appendSilence(frames []*demux.Frame, format *demux.Format, endTicks int64) []*demux.Frame {
-	if endTicks-f.endTicks > maxSilenceTicks {
+// duration. Their times therefore do not depend on the start of the pause. It subtracts the gap from remainingTicks.
+func (f *silenceFiller) appendSilence(frames []*demux.Frame, format *demux.Format, endTicks int64, remainingTicks *int64) []*demux.Frame {
+	if endTicks-f.endTicks > *remainingTicks {
 		f.endTicks = endTicks
 	}
+	*remainingTicks -= max(endTicks-f.endTicks, 0)
 	unit, sampleCount := encodeSilentUnit(format)
-	frameTicks := float64(sampleCount*mpegts.ClockRate) / float64(format.SampleRate)
+	units, frameTicks := [][]byte{unit}, float64(sampleCount*mpegts.ClockRate)/float64(format.SampleRate)
 	for index := math.Round(float64(f.endTicks) / frameTicks); index < math.Round(float64(endTicks)/frameTicks); index++ {
-		frame := &demux.Frame{Format: format, DurationTicks: int64(frameTicks), Units: [][]byte{unit}}
+		frame := &demux.Frame{Format: format, DurationTicks: int64(frameTicks), Units: units}
 		frame.TrackIndex, frame.IsKeyframe = demux.FirstAudioTrack, true
 		frame.DecodeTicks, frame.PresentationTicks = int64(index*frameTicks), int64(index*frameTicks)
 		frames, f.endTicks, f.endsWithSilence = append(frames, frame), frame.DecodeTicks+frame.DurationTicks, true

@@ -112,8 +112,8 @@ func TestKnownIssueNodesDifferAfterAnAssumedAudioFormat(t *testing.T) {
 		p := &packager{first: hls.Segment{Start: segments[1].mark.Offset, Sequence: segments[1].Sequence}}
 		p.latestFormats[demux.FirstAudioTrack] = format
 		for _, chunk := range chunks {
-			frames, err := demuxer.AddChunk(chunk)
-			require.NoError(t, err)
+			var frames []demux.Frame
+			require.NoError(t, demuxer.AddChunk(chunk, mediatest.CollectFrames(&frames)))
 			for _, frame := range frames {
 				if chunk.Offset >= segments[1].mark.Offset && (frame.IsMainTrack() || chunk.Offset >= pauseEnd) {
 					require.NoError(t, p.addFrame(&frame))

@@ -1,6 +1,7 @@
 package llhls
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +19,8 @@ const checkInterval = 500 * time.Millisecond
 
 var errIdle = protocol.Errorf(protocol.CodeUnavailable, "the stream had no viewer for %v", idleTimeout)
 
+var errHistoryComplete = errors.New("the frames before those of the feed were read")
+
 type windowKey struct {
 	stream string
 	// audio, if not empty, is the format that another node has taken from frames before the window.
@@ -34,6 +37,8 @@ type window struct {
 
 	account  *feed.Account
 	packager *packager
+	// historyBytes is the memory of the demultiplexer of visitHistory.
+	historyBytes int
 	// hasLiveFrame is set once packager has a frame of the feed.
 	hasLiveFrame bool
 	// listedOffset excludes a first segment that only supplies the state for the next one.
@@ -50,7 +55,7 @@ type windowState struct {
 }
 
 func newWindow(service *Service, key windowKey) *window {
-	w := &window{service: service, windowKey: key, account: service.Budget.OpenAccount()}
+	w := &window{service: service, windowKey: key}
 	w.state.Store(&windowState{playlist: new(Playlist), replaced: make(chan struct{})})
 	return w
 }
@@ -81,8 +86,14 @@ func (w *window) setState(playlist *Playlist, err error) {
 }
 
 func (w *window) run(ctx context.Context) {
+	ctx, w.account = w.service.Budget.OpenAccount(ctx)
 	defer w.account.Close()
 	err := w.followStream(ctx)
+	if feed.IsEnd(err) && w.packager != nil {
+		w.packager.finish(errors.Is(err, io.EOF))
+		err = cmp.Or(w.packager.err, err)
+	}
+	w.account.Pause()
 	if errors.Is(err, feed.ErrOverrun) {
 		err = protocol.Errorf(protocol.CodeUnavailable, "the node fell behind stream %q", w.stream)
 	}
@@ -92,7 +103,6 @@ func (w *window) run(ctx context.Context) {
 	}
 	var segments []segment
 	if w.packager != nil {
-		w.packager.finish(errors.Is(err, io.EOF))
 		segments = w.selectListed(slices.Clone(w.packager.segments))
 	}
 	w.publishEnd(ctx, segments)
@@ -133,6 +143,7 @@ func (w *window) followStream(ctx context.Context) error {
 		}
 	}
 	for !w.service.removeIfIdle(w) {
+		w.account.Pause()
 		frames, err := subscription.ReadOriginals(ctx, time.After(checkInterval))
 		if err == nil {
 			err = w.addLiveFrames(ctx, frames)
@@ -162,17 +173,27 @@ func (w *window) addLiveFrames(ctx context.Context, frames []*demux.Frame) error
 			return protocol.Errorf(protocol.CodeUnavailable, "stream %q has no keyframe since its last discontinuity", w.stream)
 		}
 		w.hasLiveFrame = true
-		err := w.packager.addFrame(frame)
+		err := w.addFrame(ctx, frame)
 		if err != nil {
 			return err
 		}
 	}
-	return w.chargeMemory()
+	return w.chargeStep(ctx)
+}
+
+func (w *window) addFrame(ctx context.Context, frame *demux.Frame) error {
+	err := w.chargeStep(ctx)
+	if err != nil {
+		return err
+	}
+	return w.packager.addFrame(frame)
 }
 
 // loadHistory packages the segments before feedOffset, at which the frames of the feed start.
 // It creates no packager if the broadcast has no segment yet.
 func (w *window) loadHistory(ctx context.Context, feedOffset protocol.Offset) error {
+	w.account.Pause()
+	windowCtx := ctx
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, protocol.Errorf(protocol.CodeUnavailable, "the last segments of stream %q were not read within %v", w.stream, startTimeout))
 	defer cancel()
 	recent, err := w.service.Index.ListRecentSegments(ctx, w.stream, feedOffset, windowDuration+minTargetDuration)
@@ -180,7 +201,7 @@ func (w *window) loadHistory(ctx context.Context, feedOffset protocol.Offset) er
 		return err
 	}
 	first := recent.Segments[0]
-	w.packager, w.listedOffset, w.liveOffset = &packager{first: first}, first.Start, recent.CommittedOffset
+	w.packager, w.listedOffset, w.liveOffset = &packager{first: first, chargePart: func() error { return w.chargeStep(windowCtx) }}, first.Start, recent.CommittedOffset
 	if !recent.HasFirst && len(recent.Segments) > 2 {
 		w.listedOffset++
 	}
@@ -188,23 +209,33 @@ func (w *window) loadHistory(ctx context.Context, feedOffset protocol.Offset) er
 	if err != nil || first.Start >= feedOffset {
 		return err
 	}
-	var demuxer demux.Demuxer
 	// A frame that starts before feedOffset may end after it.
-	for chunk, err := range w.service.Log.ReadRange(ctx, w.stream, first.Start, recent.CommittedOffset) {
-		var frames []demux.Frame
+	err = w.visitHistory(ctx, first.Start, recent.CommittedOffset, func(frame demux.Frame) error { return w.addEarlierFrame(ctx, &frame, feedOffset) })
+	if errors.Is(err, errHistoryComplete) {
+		return nil
+	}
+	return err
+}
+
+// visitHistory passes the frames of the chunks [start, end) to visit.
+func (w *window) visitHistory(ctx context.Context, start, end protocol.Offset, visit demux.VisitFunc) error {
+	var demuxer demux.Demuxer
+	defer func() { w.historyBytes = 0 }()
+	defer w.account.Pause()
+	for chunk, err := range w.service.Log.ReadRange(ctx, w.stream, start, end) {
+		w.historyBytes = demuxer.CountHeldBytes()
 		if err == nil {
-			frames, err = demuxer.AddChunk(chunk)
+			err = w.chargeStep(ctx)
+		}
+		if err == nil {
+			err = demuxer.AddChunk(chunk, visit)
 		}
 		if err != nil {
 			return err
 		}
-		isComplete, err := w.addEarlierFrames(frames, feedOffset)
-		if isComplete || err != nil {
-			return err
-		}
+		w.account.Pause()
 	}
-	_, err = w.addEarlierFrames(demuxer.Flush(), feedOffset)
-	return err
+	return demuxer.Flush(visit)
 }
 
 // loadAudioFormat gives a packager that starts in a pause of the audio the format that one with an earlier start has kept.
@@ -217,38 +248,25 @@ func (w *window) loadAudioFormat(ctx context.Context) error {
 	if err != nil || start == end {
 		return err
 	}
-	var demuxer demux.Demuxer
-	for chunk, err := range w.service.Log.ReadRange(ctx, w.stream, start, end) {
-		var frames []demux.Frame
-		if err == nil {
-			frames, err = demuxer.AddChunk(chunk)
-		}
-		if err != nil {
-			return err
-		}
-		w.packager.adoptAudioFormat(frames)
-	}
-	w.packager.adoptAudioFormat(demuxer.Flush())
-	return nil
+	return w.visitHistory(ctx, start, end, func(frame demux.Frame) error {
+		w.packager.adoptAudioFormat(&frame)
+		return w.account.WaitForTurn(ctx)
+	})
 }
 
-func (w *window) addEarlierFrames(frames []demux.Frame, feedOffset protocol.Offset) (isComplete bool, err error) {
-	for _, frame := range frames {
-		if index := slices.IndexFunc(frame.Marks, func(mark protocol.ChunkHeader) bool { return mark.Offset >= feedOffset }); index >= 0 {
-			for _, mark := range frame.Marks[:index] {
-				w.packager.addMark(mark)
-			}
-			return true, nil
-		}
-		err := w.packager.addFrame(&frame)
-		if err != nil {
-			return false, err
-		}
+// addEarlierFrame returns errHistoryComplete at the first frame of the feed.
+func (w *window) addEarlierFrame(ctx context.Context, frame *demux.Frame, feedOffset protocol.Offset) error {
+	index := slices.IndexFunc(frame.Marks, func(mark protocol.ChunkHeader) bool { return mark.Offset >= feedOffset })
+	if index < 0 {
+		return w.addFrame(ctx, frame)
 	}
-	return false, w.chargeMemory()
+	for _, mark := range frame.Marks[:index] {
+		w.packager.addMark(mark)
+	}
+	return errHistoryComplete
 }
 
-func (w *window) chargeMemory() error {
+func (w *window) chargeStep(ctx context.Context) error {
 	if w.packager == nil {
 		return nil
 	}
@@ -256,7 +274,7 @@ func (w *window) chargeMemory() error {
 	if byteCount > 2*maxWindowBytes {
 		return protocol.Errorf(protocol.CodeBadRequest, "stream %q has a segment of more than %d bytes; shorten its keyframe interval", w.stream, maxWindowBytes)
 	}
-	return w.account.SetUsage(byteCount)
+	return w.account.ChargeStep(ctx, byteCount+w.historyBytes)
 }
 
 // selectListed modifies segments.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -25,4 +26,22 @@ func SplitLog(t testing.TB, sessions ...[]byte) (chunks []protocol.Chunk) {
 		require.NoError(t, chunker.Close())
 	}
 	return chunks
+}
+
+// Demultiplex returns all frames of chunks.
+func Demultiplex(t testing.TB, chunks ...protocol.Chunk) (frames []demux.Frame) {
+	var demuxer demux.Demuxer
+	for _, chunk := range chunks {
+		require.NoError(t, demuxer.AddChunk(chunk, CollectFrames(&frames)))
+	}
+	require.NoError(t, demuxer.Flush(CollectFrames(&frames)))
+	return frames
+}
+
+// CollectFrames returns a function that appends to frames.
+func CollectFrames(frames *[]demux.Frame) demux.VisitFunc {
+	return func(frame demux.Frame) error {
+		*frames = append(*frames, frame)
+		return nil
+	}
 }

@@ -25,6 +25,9 @@ var errChangedInput = errors.New("the second read of the range has other frames 
 // Chunks yields consecutive chunks of a stream. An error is the last value.
 type Chunks = iter.Seq2[protocol.Chunk, error]
 
+// ChargeFunc precedes each step of the work on a File, which then holds heldBytes of input and frames. Its error ends the work.
+type ChargeFunc func(heldBytes int) error
+
 // File is an MP4 file with its index first, which every editor opens and a browser plays while it loads. That
 // takes two reads of the chunks. Between them the index is in a temporary file, so memory does not grow with the length.
 type File struct {
@@ -34,6 +37,7 @@ type File struct {
 	IsProvisional bool
 
 	isThumbnail bool
+	charge      ChargeFunc
 	// omitsLastPicture is set if the chunks end within that picture.
 	omitsLastPicture bool
 	index            *sampleIndex
@@ -48,12 +52,12 @@ type ChunkReader func(offset protocol.Offset) Chunks
 
 // ScanFile is the first read. It calls readChunk only if chunks may end within a picture. A thumbnail
 // has only the first keyframe. The caller must close the result.
-func ScanFile(chunks Chunks, readChunk ChunkReader, isThumbnail bool) (*File, error) {
-	index, err := createSampleIndex()
+func ScanFile(chunks Chunks, readChunk ChunkReader, isThumbnail bool, charge ChargeFunc) (*File, error) {
+	index, err := createSampleIndex(charge)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{isThumbnail: isThumbnail, index: index}
+	f := &File{isThumbnail: isThumbnail, charge: charge, index: index}
 	err = f.visitFrames(f.recordBounds(chunks), readChunk, f.addSample)
 	if err == nil && f.dataBytes == 0 {
 		err = protocol.Errorf(protocol.CodeBadRequest, "the range has no whole keyframe or audio for an MP4 file, which needs MPEG-TS; a thumbnail needs video")
@@ -97,16 +101,17 @@ func (f *File) Write(output io.Writer, chunks Chunks) error {
 	_, _ = buffer.WriteString(fileType)
 	f.movie.write(buffer)
 	_, _ = buffer.Write(binary.BigEndian.AppendUint64([]byte("\x00\x00\x00\x01mdat"), uint64(dataHeaderBytes+f.dataBytes)))
-	if f.index.err != nil {
-		return f.index.err
+	err := f.index.err
+	if err == nil {
+		err = buffer.Flush()
 	}
-	var sample []byte
-	remainingBytes := f.dataBytes
-	err := f.visitFrames(chunks, nil, func(frame *demux.Frame) error {
-		sample = frame.AppendSample(sample[:0])
-		remainingBytes -= int64(len(sample))
-		_, err := buffer.Write(sample)
+	if err != nil {
 		return err
+	}
+	remainingBytes := f.dataBytes
+	err = f.visitFrames(chunks, nil, func(frame *demux.Frame) error {
+		remainingBytes -= int64(frame.CountSampleBytes())
+		return frame.WriteSample(buffer)
 	})
 	switch {
 	case err != nil:
@@ -125,15 +130,20 @@ func (f *File) Close() { f.index.close() }
 func (f *File) visitFrames(chunks Chunks, readChunk ChunkReader, visit func(*demux.Frame) error) error {
 	var demuxer demux.Demuxer
 	selector := frameSelector{isThumbnail: f.isThumbnail, visit: visit}
-	for chunk, err := range chunks {
-		var frames []demux.Frame
-		if err == nil {
-			frames, err = demuxer.AddChunk(chunk)
-		}
+	addFrame := func(frame demux.Frame) error {
+		err := f.charge(demuxer.CountHeldBytes() + frame.CountHeldBytes())
 		if err != nil {
 			return err
 		}
-		err := selector.addFrames(frames)
+		return selector.addFrame(frame)
+	}
+	for chunk, err := range chunks {
+		if err == nil {
+			err = f.charge(demuxer.CountHeldBytes() + len(chunk.Payload))
+		}
+		if err == nil {
+			err = demuxer.AddChunk(chunk, addFrame)
+		}
 		if err != nil || selector.isComplete() {
 			return err
 		}
@@ -147,7 +157,7 @@ func (f *File) visitFrames(chunks Chunks, readChunk ChunkReader, visit func(*dem
 	if f.omitsLastPicture {
 		demuxer.DiscardOpenPicture()
 	}
-	return selector.addFrames(demuxer.Flush())
+	return demuxer.Flush(addFrame)
 }
 
 // inspectNextChunk sets omitsLastPicture and IsProvisional.
@@ -170,26 +180,25 @@ type frameSelector struct {
 	timeline    demux.Timeline
 	// keyframeTicks is the presentation time of the first picture, or 0.
 	keyframeTicks int64
+	// frame is the argument of visit, which thus needs no allocation.
+	frame demux.Frame
 }
 
 func (s *frameSelector) isComplete() bool { return s.isThumbnail && s.keyframeTicks != 0 }
 
-func (s *frameSelector) addFrames(frames []demux.Frame) error {
-	for _, original := range frames {
-		frame, isKept := s.timeline.ShiftFrame(original)
-		isCarried, err := CheckFrame(&frame)
-		isVideo := frame.TrackIndex == demux.VideoTrack
-		if err == nil && isKept && isCarried && !s.isComplete() && (isVideo || !s.isThumbnail) && (!isVideo || frame.PresentationTicks >= s.keyframeTicks) {
-			if isVideo && s.keyframeTicks == 0 {
-				s.keyframeTicks = frame.PresentationTicks
-			}
-			err = s.visit(&frame)
-		}
-		if err != nil {
-			return err
-		}
+func (s *frameSelector) addFrame(original demux.Frame) error {
+	var isKept bool
+	s.frame, isKept = s.timeline.ShiftFrame(original)
+	defer func() { s.frame = demux.Frame{} }()
+	isCarried, err := CheckFrame(&s.frame)
+	isVideo := s.frame.TrackIndex == demux.VideoTrack
+	if err != nil || !isKept || !isCarried || s.isComplete() || (!isVideo && s.isThumbnail) || (isVideo && s.frame.PresentationTicks < s.keyframeTicks) {
+		return err
 	}
-	return nil
+	if isVideo && s.keyframeTicks == 0 {
+		s.keyframeTicks = s.frame.PresentationTicks
+	}
+	return s.visit(&s.frame)
 }
 
 func (f *File) addSample(frame *demux.Frame) error {

@@ -35,12 +35,14 @@ func repeatChunks(chunks []protocol.Chunk, count int) mp4.Chunks {
 // readNoChunk is the mp4.ChunkReader of a stream that has ended.
 func readNoChunk(protocol.Offset) mp4.Chunks { return repeatChunks(nil, 0) }
 
+func ignoreCharge(int) error { return nil }
+
 func convertChunks(t *testing.T, chunks []protocol.Chunk, isThumbnail bool) []byte {
 	return convertRange(t, chunks, readNoChunk, isThumbnail)
 }
 
 func convertRange(t *testing.T, chunks []protocol.Chunk, readChunk mp4.ChunkReader, isThumbnail bool) []byte {
-	file, err := mp4.ScanFile(repeatChunks(chunks, 1), readChunk, isThumbnail)
+	file, err := mp4.ScanFile(repeatChunks(chunks, 1), readChunk, isThumbnail, ignoreCharge)
 	require.NoError(t, err)
 	defer file.Close()
 	var output bytes.Buffer
@@ -103,7 +105,7 @@ func TestPictureThatContinuesAfterTheRangeIsOmitted(t *testing.T) {
 		protocol.CodeUnavailable: readIncomplete,
 		protocol.CodeNoQuorum:    newReader(protocol.Chunk{}, protocol.Errorf(protocol.CodeNoQuorum, "no majority")),
 	} {
-		_, err := mp4.ScanFile(repeatChunks(truncated[50:], 1), readChunk, true)
+		_, err := mp4.ScanFile(repeatChunks(truncated[50:], 1), readChunk, true, ignoreCharge)
 		require.Equal(t, expectedCode, protocol.GetCode(err))
 	}
 }
@@ -114,7 +116,7 @@ func TestInputThatNoFileCanHoldIsRefused(t *testing.T) {
 		"codec changes from H.264 to H.265": {mediatest.Samples["regular"].Encode(t), mediatest.Samples["h265-open-gop"].Encode(t)},
 		"needs MPEG-TS":                     {[]byte("text")},
 	} {
-		_, err := mp4.ScanFile(repeatChunks(mediatest.SplitLog(t, sessions...), 1), readNoChunk, false)
+		_, err := mp4.ScanFile(repeatChunks(mediatest.SplitLog(t, sessions...), 1), readNoChunk, false, ignoreCharge)
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, protocol.CodeBadRequest, protocol.GetCode(err))
 	}
@@ -131,7 +133,7 @@ func TestMemoryDoesNotGrowWithTheLength(t *testing.T) {
 	}
 	chunks := slices.Clip(mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t)))
 	initialBytes := measureHeap()
-	file, err := mp4.ScanFile(repeatChunks(chunks, sessionCount), readNoChunk, false)
+	file, err := mp4.ScanFile(repeatChunks(chunks, sessionCount), readNoChunk, false, ignoreCharge)
 	require.NoError(t, err)
 	defer file.Close()
 	require.Less(t, measureHeap()-initialBytes, int64(512<<10), "the index of an hour has 5 MB")

@@ -1,6 +1,8 @@
 package mp4
 
 import (
+	"bytes"
+
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 
@@ -46,7 +48,13 @@ func (f Formats) EncodeFragment(content Fragment) ([]byte, error) {
 			fragment.Tracks = append(fragment.Tracks, buildTrackFragment(index+1, format, selected, content.EndTicks, content.ShiftTicks))
 		}
 	}
+	const maxRowBytes, maxHeaderBytes = 16, 256
+	byteCount := maxHeaderBytes
+	for _, frame := range content.Frames {
+		byteCount += maxRowBytes + frame.CountSampleBytes()
+	}
 	var output seekablebuffer.Buffer
+	output.Grow(byteCount)
 	err := fragment.Marshal(&output)
 	return output.Bytes(), err
 }
@@ -63,8 +71,10 @@ func buildTrackFragment(id int, format *demux.Format, frames []*demux.Frame, end
 		}
 		duration := computeDuration(format, frame.DurationTicks, scaleTicks(format, nextTicks)-position)
 		position += duration
+		payload := bytes.NewBuffer(make([]byte, 0, frame.CountSampleBytes()))
+		_ = frame.WriteSample(payload) // A bytes.Buffer returns no error.
 		track.Samples = append(track.Samples, &fmp4.Sample{
-			Duration: uint32(duration), PTSOffset: int32(frame.PresentationTicks - frame.DecodeTicks), IsNonSyncSample: !frame.IsKeyframe, Payload: frame.AppendSample(nil),
+			Duration: uint32(duration), PTSOffset: int32(frame.PresentationTicks - frame.DecodeTicks), IsNonSyncSample: !frame.IsKeyframe, Payload: payload.Bytes(),
 		})
 	}
 	return track

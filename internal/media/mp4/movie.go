@@ -48,7 +48,10 @@ func newTable(name string, prefix []uint32, rowWords int, rows iter.Seq[[3]uint3
 	}
 	return newContainer(name, newEncodedBox(appendWords(nil, append(prefix, uint32(rowCount))...)), box{4 * int64(rowWords) * rowCount, func(output *bufio.Writer) {
 		for row := range rows {
-			_, _ = output.Write(appendWords(output.AvailableBuffer(), row[:rowWords]...))
+			_, err := output.Write(appendWords(output.AvailableBuffer(), row[:rowWords]...))
+			if err != nil { // output keeps it.
+				return
+			}
 		}
 	}})
 }

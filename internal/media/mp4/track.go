@@ -2,6 +2,7 @@ package mp4
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -20,9 +21,10 @@ type track struct {
 	format *demux.Format
 	header *mp4ff.TrakBox
 	// descriptions has one encoded sample entry for each format. currentNumber, from 1, is that of currentFormat.
-	descriptions  [][]byte
-	currentFormat *demux.Format
-	currentNumber uint8
+	descriptions       [][]byte
+	descriptionNumbers map[formatKey]uint8
+	currentFormat      *demux.Format
+	currentNumber      uint8
 
 	sampleCount int64
 	// startTicks is the first presentation time, and startDelay its distance from the first decode time.
@@ -57,10 +59,27 @@ func (t *track) addFrame(frame *demux.Frame) (added sample, err error) {
 	return added, nil
 }
 
-// setFormat keeps the current description once there are 255. Video also has its parameter sets in the frames.
+// formatKey is what a description depends on.
+type formatKey struct {
+	vps, sps, pps                        string
+	sampleRate, channelCount, objectType int
+}
+
+func newFormatKey(format *demux.Format) formatKey {
+	getFirst := func(sets [][]byte) string { return string(slices.Concat(sets[:min(len(sets), 1)]...)) }
+	return formatKey{getFirst(format.VPS), getFirst(format.SPS), getFirst(format.PPS), format.SampleRate, format.ChannelCount, int(format.AAC.Type)}
+}
+
+// setFormat encodes each description once. It keeps the current one once there are 255. Video also has its parameter sets in the frames.
 func (t *track) setFormat(frame *demux.Frame) error {
+	t.currentFormat = frame.Format
+	key := newFormatKey(frame.Format)
+	if number, found := t.descriptionNumbers[key]; found || len(t.descriptions) == math.MaxUint8 {
+		t.currentNumber = cmp.Or(number, t.currentNumber)
+		return nil
+	}
 	var formats Formats
-	formats[frame.TrackIndex], t.currentFormat = frame.Format, frame.Format
+	formats[frame.TrackIndex] = frame.Format
 	data, err := formats.EncodeInit()
 	if err != nil {
 		return err
@@ -70,16 +89,12 @@ func (t *track) setFormat(frame *demux.Frame) error {
 		return err
 	}
 	if t.format == nil {
-		t.format, t.header = frame.Format, parsed.Moov.Trak
+		t.format, t.header, t.descriptionNumbers = frame.Format, parsed.Moov.Trak, map[formatKey]uint8{}
 	}
 	description, err := encodeBoxes(parsed.Moov.Trak.Mdia.Minf.Stbl.Stsd.Children...)
-	index := slices.IndexFunc(t.descriptions, func(known []byte) bool { return bytes.Equal(known, description) })
-	if index < 0 && len(t.descriptions) < math.MaxUint8 {
-		index, t.descriptions = len(t.descriptions), append(t.descriptions, description)
-	}
-	if index >= 0 {
-		t.currentNumber = uint8(index + 1)
-	}
+	t.descriptions = append(t.descriptions, description)
+	t.currentNumber = uint8(len(t.descriptions))
+	t.descriptionNumbers[key] = t.currentNumber
 	return err
 }
 

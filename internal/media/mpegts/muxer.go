@@ -42,6 +42,13 @@ type Payload struct {
 
 // AppendPayload appends the packets of payload, after the tables and the PCR that are due.
 func (m *Muxer) AppendPayload(output []byte, payload Payload) []byte {
+	output, _ = m.WritePayload(output, payload, math.MaxInt, nil) // Only flush fails.
+	return output
+}
+
+// WritePayload is AppendPayload with a bounded output: whenever that exceeds flushBytes, it passes the first flushBytes
+// to flush and removes them. After an error of flush the Muxer is not usable.
+func (m *Muxer) WritePayload(output []byte, payload Payload, flushBytes int, flush func([]byte) error) ([]byte, error) {
 	entry, pid := payload.Entries[payload.TrackIndex], uint16(muxerFirstPID+payload.TrackIndex)
 	isChanged := !slices.Equal(m.entries, payload.Entries)
 	if isChanged {
@@ -69,9 +76,16 @@ func (m *Muxer) AppendPayload(output []byte, payload Payload) []byte {
 		output = appendPacketHeader(output, pid, counter, header != nil, field, len(header)+dataBytes)
 		output = append(append(output, header...), data[:dataBytes]...)
 		header, field, data = nil, nil, data[dataBytes:]
+		for len(output) > flushBytes {
+			err := flush(output[:flushBytes])
+			if err != nil {
+				return nil, err
+			}
+			output = slices.Delete(output, 0, flushBytes)
+		}
 	}
 	m.counters[pid] = counter
-	return output
+	return output, nil
 }
 
 func (m *Muxer) setEntries(entries []Entry) {

@@ -64,12 +64,31 @@ func (s ParameterSets) IsComplete(codec Codec) bool {
 	return !codec.HasNALUnits() || (s.hasKind(NALSequenceParameters) && s.hasKind(NALPictureParameters) && (codec == H264 || s.hasKind(NALVideoParameters)))
 }
 
+// CountBytes returns the memory of one copy of the sets.
+func (s ParameterSets) CountBytes() (byteCount int) {
+	const overheadBytes = 32
+	for _, unit := range s {
+		byteCount += len(unit) + overheadBytes
+	}
+	return byteCount
+}
+
+// Includes reports whether s has every set of other.
+func (s ParameterSets) Includes(other ParameterSets) bool {
+	for key, unit := range other {
+		if s[key] != unit {
+			return false
+		}
+	}
+	return true
+}
+
 // Merge returns the sets that a decoder holds after s and then later.
 func (s ParameterSets) Merge(later ParameterSets) ParameterSets {
-	if len(later) == 0 {
+	if s.Includes(later) {
 		return s
 	}
-	merged := ParameterSets{}
+	merged := make(ParameterSets, len(s)+len(later))
 	maps.Copy(merged, s)
 	maps.Copy(merged, later)
 	return merged

@@ -61,6 +61,9 @@ func (c *connection) sendFrames(ctx context.Context, subscription *feed.Subscrip
 	defer pingTimer.Stop()
 	for !c.socket.hasWriteFailed {
 		pingTimer.Reset(pingInterval)
+		if len(output.firstFrames) > 0 {
+			subscription.KeepFrames()
+		}
 		frames, err := subscription.ReadFrames(ctx, pingTimer.C)
 		switch {
 		case err != nil:

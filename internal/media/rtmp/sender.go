@@ -1,35 +1,27 @@
 package rtmp
 
 import (
-	"bytes"
-	"math/bits"
+	"cmp"
 	"net"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
-	"github.com/bluenviron/gortmplib/pkg/bytecounter"
-	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/flv"
 )
 
-const (
-	// sendTimeout applies to each 256 KiB. As for HTTP, a peer thus stays connected at 70 kbit/s.
-	sendTimeout = 30 * time.Second
-	// maxHeldFrames covers, at 60 frames per second, the 0.7 s by which ffmpeg may delay audio.
-	maxHeldFrames = 48
-)
+// maxHeldFrames covers, at 60 frames per second, the 0.7 s by which ffmpeg may delay audio.
+const maxHeldFrames = 48
 
 // sender writes frames to a connection whose chunk size is outputChunkBytes.
 type sender struct {
 	conn net.Conn
-	// streamID is little-endian on the wire, but gortmplib writes it big-endian.
-	streamID uint32
-	muxer    flv.Muxer
-	writer   *rawmessage.Writer
-	buffer   bytes.Buffer
+	// writeMutex keeps another goroutine's message from splitting a chunk.
+	writeMutex sync.Mutex
+	muxer      flv.Muxer
+	writer     *chunkWriter
 	// metadataPrefix precedes the values of onMetaData.
 	metadataPrefix []any
 	hasMetadata    bool
@@ -37,15 +29,12 @@ type sender struct {
 	firstFrames []*demux.Frame
 }
 
-func newSender(conn net.Conn) *sender {
-	s := &sender{conn: conn, streamID: publishStreamID}
-	s.writer = rawmessage.NewWriter(&s.buffer, bytecounter.NewWriter(&s.buffer), false)
-	s.writer.SetChunkSize(outputChunkBytes)
-	return s
-}
+func newSender(conn net.Conn) *sender { return &sender{conn: conn, writer: newChunkWriter(conn)} }
 
-// WriteFrames sends frames in one call of Write, so that no other goroutine's message splits a chunk.
+// WriteFrames copies no frame beyond a buffer of a fixed size.
 func (s *sender) WriteFrames(frames []*demux.Frame) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	if !s.hasMetadata {
 		s.firstFrames = append(s.firstFrames, frames...)
 		metadata, isKnown := s.describeTracks(s.firstFrames)
@@ -58,21 +47,16 @@ func (s *sender) WriteFrames(frames []*demux.Frame) error {
 			return err
 		}
 	}
+	var err error
 	for _, frame := range frames {
-		err := s.muxer.WriteFrame(frame, s.bufferTag)
-		if err != nil {
-			return err
+		if err == nil {
+			err = s.muxer.WriteFrame(frame, s.writer.writeMessage)
 		}
 	}
-	return s.flushBuffer()
+	return cmp.Or(s.flushBuffer(), err) // The buffer may hold the end of a chunk, which the report of err must follow.
 }
 
-func (s *sender) flushBuffer() error {
-	defer s.buffer.Reset()
-	_ = s.conn.SetWriteDeadline(time.Now().Add(sendTimeout * time.Duration(1+s.buffer.Len()/(4*outputChunkBytes))))
-	_, err := s.conn.Write(s.buffer.Bytes())
-	return err
-}
+func (s *sender) flushBuffer() error { return s.writer.buffer.Flush() }
 
 // describeTracks returns onMetaData, without which ffmpeg and some servers wait for a track that does not exist.
 // MP2 and MP3 share their stream types, so with those isKnown is false until an audio frame or maxHeldFrames.
@@ -98,21 +82,5 @@ func (s *sender) bufferValues(messageType byte, values ...any) error {
 	if err != nil {
 		return err
 	}
-	return s.bufferTag(flv.Tag{Type: messageType, Body: body})
-}
-
-func (s *sender) bufferTag(tag flv.Tag) error {
-	// The writer of the dialog uses none of these chunk streams, whose headers depend on earlier ones.
-	const audioChunkStreamID, videoChunkStreamID, dataChunkStreamID = 6, 7, 8
-	chunkStreamID := byte(dataChunkStreamID)
-	switch tag.Type {
-	case flv.TypeAudio:
-		chunkStreamID = audioChunkStreamID
-	case flv.TypeVideo:
-		chunkStreamID = videoChunkStreamID
-	}
-	return s.writer.Write(&rawmessage.Message{
-		ChunkStreamID: chunkStreamID, MessageStreamID: bits.ReverseBytes32(s.streamID), Type: tag.Type,
-		Timestamp: time.Duration(tag.Milliseconds) * time.Millisecond, Body: tag.Body,
-	})
+	return s.writer.writeMessage(flv.Tag{Type: messageType, Body: body}, nil)
 }

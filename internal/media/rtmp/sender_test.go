@@ -28,16 +28,9 @@ func (c *bufferConn) SetWriteDeadline(time.Time) error { return nil }
 
 // sendChunks passes each frame of chunks to a sender by itself, and returns the messages as an FLV file.
 func sendChunks(t *testing.T, chunks []protocol.Chunk) (file []byte, declaresAudio bool) {
-	var demuxer demux.Demuxer
-	var frames []demux.Frame
-	for _, chunk := range chunks {
-		completed, err := demuxer.AddChunk(chunk)
-		require.NoError(t, err)
-		frames = append(frames, completed...)
-	}
 	conn := new(bufferConn)
 	output := newSender(conn)
-	for _, frame := range append(frames, demuxer.Flush()...) {
+	for _, frame := range mediatest.Demultiplex(t, chunks...) {
 		require.NoError(t, output.WriteFrames([]*demux.Frame{&frame}))
 	}
 	reader := newChunkReader(&conn.buffer)

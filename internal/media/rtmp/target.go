@@ -100,7 +100,7 @@ func (t *Target) startPublishing(serverURL, application string) error {
 		return err
 	}
 	streamID, _ := result[len(result)-1].(float64)
-	t.streamID = uint32(streamID)
+	t.writer.streamID = uint32(streamID)
 	err = errors.Join(t.bufferCommand("publish", nil, t.streamKey, "live"), t.flushBuffer())
 	if err == nil {
 		_, err = t.waitForCommand(func(values amf0.Data) bool {
@@ -132,8 +132,10 @@ func (t *Target) waitForCommand(isExpected func(amf0.Data) bool) (amf0.Data, err
 		}
 		field, isPing := bytes.CutPrefix(tag.Body, []byte{0, byte(message.UserControlTypePingRequest)})
 		if isPing && message.Type(tag.Type) == message.TypeUserControl {
+			t.writeMutex.Lock()
 			_ = t.conn.SetWriteDeadline(time.Now().Add(sendTimeout))
 			_ = t.controlWriter.Write(&message.UserControlPingResponse{ServerTime: decodeControlValue(field)}) // The next read fails too.
+			t.writeMutex.Unlock()
 		}
 		if message.Type(tag.Type) != message.TypeCommandAMF0 || len(tag.Body) > maxCommandBytes {
 			continue
@@ -172,7 +174,9 @@ func (t *Target) hideStreamKey(text string) string {
 
 // Finish ends the publication, and lets the server read everything and close first.
 func (t *Target) Finish(ctx context.Context) {
-	hasFailed := errors.Join(t.bufferCommand("FCUnpublish", nil, t.streamKey), t.bufferCommand("deleteStream", nil, float64(t.streamID)), t.flushBuffer()) != nil
+	t.writeMutex.Lock()
+	hasFailed := errors.Join(t.bufferCommand("FCUnpublish", nil, t.streamKey), t.bufferCommand("deleteStream", nil, float64(t.writer.streamID)), t.flushBuffer()) != nil
+	t.writeMutex.Unlock()
 	if hasFailed {
 		return
 	}

@@ -3,8 +3,8 @@ package srt
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/datarhei/gosrt/packet"
 
@@ -52,7 +52,7 @@ func playStream(ctx context.Context, c *connection, subscription *feed.Subscript
 		var frames []*demux.Frame
 		frames, err = subscription.ReadFrames(ctx, nil)
 		if err == nil {
-			err = output.sendData(ctx, muxer.encodeFrames(frames))
+			err = muxer.writeFrames(frames, func(burst []byte) error { return output.sendData(ctx, burst) })
 		}
 	}
 	if feed.IsEnd(err) {
@@ -70,11 +70,18 @@ type frameMuxer struct {
 	buffer []byte
 }
 
-// encodeFrames returns packets that are valid until the next call.
-func (m *frameMuxer) encodeFrames(frames []*demux.Frame) []byte {
+// writeFrames passes the packets to send, which must not retain them, in bursts that are burstInterval apart.
+func (m *frameMuxer) writeFrames(frames []*demux.Frame, send func(burst []byte) error) (err error) {
+	sendFullBurst := func(burst []byte) error {
+		defer time.Sleep(burstInterval)
+		return send(burst)
+	}
 	m.buffer = m.buffer[:0]
 	for _, frame := range frames {
-		m.buffer = m.muxer.AppendPayload(m.buffer, frame.Payload)
+		m.buffer, err = m.muxer.WritePayload(m.buffer, frame.Payload, burstPackets*maxPayloadBytes, sendFullBurst)
+		if err != nil {
+			return err
+		}
 	}
-	return slices.Clip(m.buffer)
+	return send(m.buffer)
 }

@@ -38,9 +38,11 @@ func (p *fakePlayer) PlayStream(ctx context.Context, _ media.Request, send media
 	subscription := frames.Subscribe()
 	subscription.SkipToKeyframe()
 	subscription.OnSkip = func() { p.skipCount.Add(1) }
+	ctx, account := (&feed.Budget{MaxBytes: math.MaxInt64}).OpenAccount(ctx)
+	defer account.Close()
 	var runner sync.WaitGroup
 	defer runner.Wait()
-	runner.Go(func() { _ = frames.Run(ctx, p, &feed.Budget{MaxBytes: math.MaxInt64}) }) // The subscription gets the error.
+	runner.Go(func() { _ = frames.Run(ctx, p, account) }) // The subscription gets the error.
 	return send(ctx, subscription)
 }
 
@@ -65,10 +67,7 @@ func receiveWithLibsrt(t *testing.T, frameCount int, isDropped func(datagram []b
 	url := "srt://" + relay.String() + "?streamid=read:news:token&latency=1000000&connect_timeout=30000"
 	output, err := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "ffmpeg"), strings.Fields("-nostdin -f data -i "+url+" -map 0 -c copy -f data -")...).Output()
 	require.NoError(t, err)
-	var demuxer demux.Demuxer
-	frames, err = demuxer.AddChunk(protocol.NewChunk(0, output))
-	require.NoError(t, err)
-	return append(frames, demuxer.Flush()...), player.skipCount.Load()
+	return mediatest.Demultiplex(t, protocol.NewChunk(0, output)), player.skipCount.Load()
 }
 
 func TestLibsrtReceivesEveryFrameOverALossyLink(t *testing.T) {

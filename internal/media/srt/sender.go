@@ -22,6 +22,9 @@ const (
 	// overflow the default socket buffer of a receiver.
 	burstPackets, burstInterval = 32, time.Millisecond
 	keepaliveInterval           = time.Second
+	// After maxPromptRepeats, the interval between a packet's retransmissions doubles from tickInterval. At a loss of 20%,
+	// that delays one packet in 3,000.
+	maxPromptRepeats = 4
 	// headerBytes precede the payload of a data packet, and udpOverheadBytes are those of IPv6 and UDP.
 	headerBytes, udpOverheadBytes = 16, 48
 	// retransmissionFlag is in the byte retransmissionIndex of a data packet.
@@ -62,6 +65,8 @@ type sender struct {
 type sentPacket struct {
 	data                []byte
 	firstTime, lastTime time.Time
+	// repeatCount counts the retransmissions that the receiver has requested.
+	repeatCount int
 }
 
 func newSender(c *connection) *sender {
@@ -104,7 +109,7 @@ func (s *sender) sendBurst(data []byte) (rest []byte, err error) {
 		if err != nil {
 			return nil, err
 		}
-		s.burst, s.unacked = append(s.burst, encoded...), append(s.unacked, sentPacket{encoded, now, now})
+		s.burst, s.unacked = append(s.burst, encoded...), append(s.unacked, sentPacket{data: encoded, firstTime: now, lastTime: now})
 	}
 	if s.segmentControl != nil {
 		_, _, err := s.conn.WriteMsgUDPAddrPort(s.burst, s.segmentControl, s.address)
@@ -273,15 +278,25 @@ func (s *sender) findIndex(number circular.Number) int {
 	return int(number.Distance(s.firstNumber))
 }
 
-// retransmitRanges takes pairs of a first and a last sequence number. It repeats a packet at most once per round trip.
+// retransmitRanges takes pairs of a first and a last sequence number. It visits no more packets than the window has, however the pairs overlap.
 func (s *sender) retransmitRanges(bounds []circular.Number, now time.Time) {
-	for ; len(bounds) >= 2; bounds = bounds[2:] {
-		for index := max(s.findIndex(bounds[0]), 0); index <= min(s.findIndex(bounds[1]), len(s.unacked)-1); index++ {
-			if sent := &s.unacked[index]; sent.lastTime.Equal(sent.firstTime) || now.Sub(sent.lastTime) > s.roundTrip+burstInterval {
+	for remainingCount := len(s.unacked); len(bounds) >= 2; bounds = bounds[2:] {
+		for index := max(s.findIndex(bounds[0]), 0); index <= min(s.findIndex(bounds[1]), len(s.unacked)-1) && remainingCount > 0; index++ {
+			remainingCount--
+			if sent := &s.unacked[index]; sent.lastTime.Equal(sent.firstTime) || now.Sub(sent.lastTime) > s.getRepeatInterval(sent) {
 				s.retransmitPacket(sent, now)
+				sent.repeatCount++
 			}
 		}
 	}
+}
+
+// getRepeatInterval is at least one round trip. The receiver reports that, so it alone would be no limit.
+func (s *sender) getRepeatInterval(sent *sentPacket) time.Duration {
+	if sent.repeatCount < maxPromptRepeats {
+		return s.roundTrip + burstInterval
+	}
+	return max(s.roundTrip+burstInterval, tickInterval<<(sent.repeatCount-maxPromptRepeats))
 }
 
 // handleTimers repeats the first and the last packet if they are overdue. No later packet reveals a loss of

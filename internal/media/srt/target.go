@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"slices"
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
@@ -66,15 +65,15 @@ func DialTarget(ctx context.Context, address *url.URL, onFailure func(error)) (*
 
 // WriteFrames blocks while maxUnackedPackets are unsent or unacknowledged, where gosrt would fail or drop packets.
 func (t *Target) WriteFrames(frames []*demux.Frame) error {
-	for burst := range slices.Chunk(t.muxer.encodeFrames(frames), burstPackets*maxPayloadBytes) {
+	defer time.Sleep(burstInterval)
+	return t.muxer.writeFrames(frames, func(burst []byte) error {
 		t.waitForSendBuffer(context.Background(), maxUnackedPackets/2)
 		_, err := t.conn.Write(burst)
 		if err != nil {
 			return fmt.Errorf("the connection has closed: %w", err)
 		}
-		time.Sleep(burstInterval)
-	}
-	return nil
+		return nil
+	})
 }
 
 func (t *Target) waitForSendBuffer(ctx context.Context, maxPacketCount uint64) (statistics gosrt.Statistics) {

@@ -11,16 +11,23 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/mp4"
 	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
-// maxMP4Files bounds the demultiplexers and the temporary files of a node.
-const maxMP4Files = 32
+const (
+	// maxMP4Files bounds the demultiplexers and the temporary files of a node.
+	maxMP4Files = 32
+	mp4CPUShare = 0.5
+	// maxMP4FrameBytes lets each file hold 8 MiB. A 6 Mbps stream takes 0.5.
+	maxMP4FrameBytes = 256 << 20
+)
 
 var (
-	mp4Files         = budget.New("MP4 files", maxMP4Files)
+	mp4Files         = budget.NewFairSlots("MP4 files", maxMP4Files, budget.QueueTimeout)
+	mp4Budget        = &feed.Budget{MaxBytes: maxMP4FrameBytes, CPUShare: budget.NewCPUShare("MP4 files", mp4CPUShare)}
 	errRangeComplete = errors.New("the selected bytes were sent")
 )
 
@@ -42,12 +49,15 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, releaseBinding := s.Keyring.BindContext(r.Context(), claims)
 	defer releaseBinding()
-	releaseSlot, err := mp4Files.AcquireSlot(ctx)
+	ctx, releaseSlot, err := mp4Files.AcquireSlot(ctx, claims.GetRootID())
 	if err != nil {
 		return err
 	}
 	defer releaseSlot()
-	file, hasFixedBytes, err := s.scanMP4(ctx, w.Header(), stream, requested, r.URL.Query().Get("format") == "thumbnail")
+	ctx, account := mp4Budget.OpenAccount(ctx)
+	defer account.Close()
+	file, hasFixedBytes, err := s.scanMP4(ctx, account, w.Header(), stream, requested, r.URL.Query().Get("format") == "thumbnail")
+	account.Pause()
 	// The scan of a long recording can outlast replyTimeout.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(replyTimeout))
 	if err != nil {
@@ -59,7 +69,10 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	sendStreamingBody(w, r, func(body *bodyWriter) error {
-		err := file.Write(&rangeWriter{body: body, selected: selected}, s.Reader.ReadRange(ctx, stream, file.Start, file.End))
+		defer interruptWrites(ctx, r)()
+		source := dataSource{Cursor: s.Reader.OpenRange(stream, file.Start, file.End)}
+		defer source.Close()
+		err := file.Write(&rangeWriter{body: body, pacer: account.Pacer, selected: selected}, source.listChunks(ctx, account.Pacer))
 		if errors.Is(err, errRangeComplete) {
 			return nil
 		}
@@ -69,15 +82,15 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 }
 
 // scanMP4 sets hasFixedBytes if the same URL always gives this file.
-func (s *Server) scanMP4(ctx context.Context, header http.Header, stream string, requested dataRange, isThumbnail bool) (file *mp4.File, hasFixedBytes bool, err error) {
+func (s *Server) scanMP4(ctx context.Context, account *feed.Account, header http.Header, stream string, requested dataRange, isThumbnail bool) (file *mp4.File, hasFixedBytes bool, err error) {
 	requested.bytes = nil // It selects bytes of the file, not of the stream.
 	source, err := s.openDataRange(ctx, stream, requested, func(source dataSource) error { return source.backlogError })
 	if err != nil {
 		return nil, false, err
 	}
 	defer source.Close()
-	readChunk := func(offset protocol.Offset) mp4.Chunks { return s.readChunkAt(ctx, stream, offset) }
-	file, err = mp4.ScanFile(source.listChunks(ctx), readChunk, isThumbnail)
+	readChunk := func(offset protocol.Offset) mp4.Chunks { return s.readChunkAt(ctx, account.Pacer, stream, offset) }
+	file, err = mp4.ScanFile(source.listChunks(ctx, account.Pacer), readChunk, isThumbnail, func(heldBytes int) error { return account.ChargeStep(ctx, heldBytes) })
 	if err != nil {
 		return nil, false, err
 	}
@@ -88,10 +101,15 @@ func (s *Server) scanMP4(ctx context.Context, header http.Header, stream string,
 	return file, source.hasFixedStart && !isIncomplete && !file.IsProvisional && (isThumbnail || file.End >= source.limit), nil
 }
 
-func (d dataSource) listChunks(ctx context.Context) mp4.Chunks {
+// listChunks pauses pacer while it waits.
+func (d dataSource) listChunks(ctx context.Context, pacer *budget.Pacer) mp4.Chunks {
+	readChunks := func() ([]protocol.Chunk, error) {
+		pacer.Pause()
+		return d.ReadChunks(ctx, nil)
+	}
 	return func(yield func(protocol.Chunk, error) bool) {
-		chunks, err := d.ReadChunks(ctx, nil)
-		for ; err == nil; chunks, err = d.ReadChunks(ctx, nil) {
+		chunks, err := readChunks()
+		for ; err == nil; chunks, err = readChunks() {
 			for _, chunk := range chunks {
 				if !yield(chunk, nil) {
 					return
@@ -105,15 +123,16 @@ func (d dataSource) listChunks(ctx context.Context) mp4.Chunks {
 }
 
 // readChunkAt implements mp4.ChunkReader.
-func (s *Server) readChunkAt(ctx context.Context, stream string, offset protocol.Offset) mp4.Chunks {
+func (s *Server) readChunkAt(ctx context.Context, pacer *budget.Pacer, stream string, offset protocol.Offset) mp4.Chunks {
 	return func(yield func(protocol.Chunk, error) bool) {
+		pacer.Pause()
 		source, err := s.openDataRange(ctx, stream, dataRange{offset: offset, endOffset: offset + 1}, func(dataSource) error { return nil })
 		if err != nil {
 			yield(protocol.Chunk{}, err)
 			return
 		}
 		defer source.Close()
-		for chunk, err := range source.listChunks(ctx) {
+		for chunk, err := range source.listChunks(ctx, pacer) {
 			yield(chunk, err)
 			return
 		}
@@ -153,11 +172,13 @@ func writeMP4Header(w http.ResponseWriter, stream string, file *mp4.File, hasFix
 // rangeWriter passes on the selected bytes, and then fails with errRangeComplete.
 type rangeWriter struct {
 	body     *bodyWriter
+	pacer    *budget.Pacer
 	selected contentRange
 	position uint64
 }
 
 func (w *rangeWriter) Write(data []byte) (int, error) {
+	w.pacer.Pause()
 	w.body.write(w.selected.sliceData(data, w.position))
 	w.position += uint64(len(data))
 	if w.body.err == nil && w.position > w.selected.last {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"slices"
@@ -48,6 +49,15 @@ func sendStreamingBody(w http.ResponseWriter, r *http.Request, send func(*bodyWr
 		panic(http.ErrAbortHandler)
 	}
 	body.extendDeadline() // The server writes the end of the body after the handler returns.
+}
+
+// interruptWrites closes the connection of r when ctx ends, so that a blocked write holds nothing of a budget. The caller must call stop.
+func interruptWrites(ctx context.Context, r *http.Request) (stop func() bool) {
+	return context.AfterFunc(ctx, func() {
+		if conn := getConnection(r); conn != nil {
+			conn.Close()
+		}
+	})
 }
 
 func (b *bodyWriter) write(data []byte) {

@@ -14,13 +14,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/tcpsocket"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/internal/serverkit/connlimit"
 	"github.com/covey-live/baton/protocol"
 )
@@ -28,6 +28,8 @@ import (
 const (
 	// maxFrameBytes holds about 250 streams of 6 Mbps with SRT or RTMP readers.
 	maxFrameBytes = 768 << 20
+	// liveCPUShare applies to the demultiplexing and packaging of all streams.
+	liveCPUShare = 0.5
 	// maxSRTReaders replaces the connection limit, which counts sockets. Their send buffers take at most 700 MB.
 	maxSRTReaders = 512
 	// maxUnsentBytes keeps a slow reader's backlog out of its socket, where it could not skip.
@@ -37,11 +39,10 @@ const (
 )
 
 var (
-	errTarget         = protocol.Errorf(protocol.CodeBadRequest, "expected live/NAME?token=TOKEN, or the SRT stream ID read:NAME:TOKEN")
-	errForbidden      = protocol.Errorf(protocol.CodeForbidden, "the access token does not allow action %q on the stream", auth.ActionRead)
-	errTooManyReaders = protocol.Errorf(protocol.CodeOverloaded, "the node has %d SRT readers, which is its limit", maxSRTReaders)
-	errOpenTimeout    = protocol.Errorf(protocol.CodeUnavailable, "the stream could not be opened within %v", openTimeout)
-	errStopping       = protocol.Errorf(protocol.CodeDraining, "the node is stopping")
+	errTarget      = protocol.Errorf(protocol.CodeBadRequest, "expected live/NAME?token=TOKEN, or the SRT stream ID read:NAME:TOKEN")
+	errForbidden   = protocol.Errorf(protocol.CodeForbidden, "the access token does not allow action %q on the stream", auth.ActionRead)
+	errOpenTimeout = protocol.Errorf(protocol.CodeUnavailable, "the stream could not be opened within %v", openTimeout)
+	errStopping    = protocol.Errorf(protocol.CodeDraining, "the node is stopping")
 )
 
 // Service is the media.Player of a node.
@@ -55,7 +56,7 @@ type Service struct {
 	log        *logreader.Reader
 	keyring    *auth.Keyring
 	logger     *slog.Logger
-	srtReaders *semaphore.Weighted
+	srtReaders *budget.FairSlots
 	readers    *prometheus.GaugeVec
 	closes     *prometheus.CounterVec
 	skips      *prometheus.CounterVec
@@ -63,22 +64,22 @@ type Service struct {
 
 // New returns a service without readers.
 func New(log *logreader.Reader, keyring *auth.Keyring, logger *slog.Logger, registerer prometheus.Registerer) *Service {
-	factory, budget := promauto.With(registerer), &feed.Budget{MaxBytes: maxFrameBytes}
+	factory, frameBudget := promauto.With(registerer), &feed.Budget{MaxBytes: maxFrameBytes, CPUShare: budget.NewCPUShare("live outputs", liveCPUShare)}
 	s := &Service{
 		Hub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
 			return openLog(ctx, log, stream)
-		}, budget),
+		}, frameBudget),
 		liveHub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
 			return openLiveLog(ctx, log, stream)
-		}, budget),
-		Budget: budget,
-		log:    log, keyring: keyring, logger: logger, srtReaders: semaphore.NewWeighted(maxSRTReaders),
+		}, frameBudget),
+		Budget: frameBudget,
+		log:    log, keyring: keyring, logger: logger, srtReaders: budget.NewFairSlots("SRT readers", maxSRTReaders, 0),
 		readers: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "baton_output_readers", Help: "Connected RTMP and SRT readers."}, []string{"protocol"}),
 		closes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_closed_readers_total", Help: "Closed or refused RTMP and SRT readers, by error code or ok."}, []string{"protocol", "code"}),
 		skips:   factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_skips_total", Help: "Skips of a slow RTMP or SRT reader to a keyframe."}, []string{"protocol"}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_streams", Help: "Streams that are demultiplexed for live outputs."}, func() float64 { return float64(s.Hub.CountFeeds() + s.liveHub.CountFeeds()) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_memory_bytes", Help: "Frames that live outputs hold."}, func() float64 { return float64(budget.GetUsedBytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_memory_bytes", Help: "Frames that live outputs hold."}, func() float64 { return float64(frameBudget.GetUsedBytes()) })
 	for _, name := range []string{"rtmp", "rtmps", "srt"} {
 		s.readers.WithLabelValues(name)
 		s.skips.WithLabelValues(name)
@@ -136,7 +137,7 @@ func (s *Service) authorizeRequest(request media.Request) (auth.Claims, error) {
 }
 
 func (s *Service) serveReader(ctx context.Context, request media.Request, claims auth.Claims, send media.SendFunc) error {
-	leave, err := s.admitReader(request)
+	ctx, leave, err := s.admitReader(ctx, request, claims)
 	if err != nil {
 		return err
 	}
@@ -148,6 +149,9 @@ func (s *Service) serveReader(ctx context.Context, request media.Request, claims
 		return err
 	}
 	defer release()
+	ctx, evict := context.WithCancelCause(ctx)
+	defer evict(nil)
+	subscription.SetEvictionHandler(evict)
 	subscription.OnSkip = s.skips.WithLabelValues(request.Protocol).Inc
 	readers := s.readers.WithLabelValues(request.Protocol)
 	readers.Inc()
@@ -155,19 +159,15 @@ func (s *Service) serveReader(ctx context.Context, request media.Request, claims
 	return send(ctx, subscription)
 }
 
-func (s *Service) admitReader(request media.Request) (leave func(), err error) {
+func (s *Service) admitReader(ctx context.Context, request media.Request, claims auth.Claims) (readerCtx context.Context, leave func(), err error) {
 	if request.Conn == nil {
-		isAcquired := s.srtReaders.TryAcquire(1)
-		if !isAcquired {
-			return nil, errTooManyReaders
-		}
-		return func() { s.srtReaders.Release(1) }, nil
+		return s.srtReaders.AcquireSlot(ctx, claims.GetRootID())
 	}
 	socket, err := connlimit.FindSocket(request.Conn)
 	if err == nil {
 		_ = tcpsocket.LimitUnsentBytes(socket, maxUnsentBytes) // Only Linux has the option.
 	}
-	return func() {}, connlimit.Activate(request.Conn, connlimit.PriorityLow)
+	return ctx, func() {}, connlimit.Activate(request.Conn, connlimit.PriorityLow)
 }
 
 // subscribe refuses an ended broadcast, whose last seconds a mixer that reconnects would otherwise loop.
