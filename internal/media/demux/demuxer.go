@@ -165,7 +165,7 @@ func (d *Demuxer) endSession() {
 }
 
 func (d *Demuxer) scanSpan(span []byte, kind mpegts.SpanKind) {
-	if len(d.queue) > maxQueuedFrames {
+	if len(d.queue) > maxQueuedFrames && d.err == nil {
 		d.emitFrames()
 	}
 	if kind != mpegts.SpanPacket || d.err != nil {

@@ -3,6 +3,7 @@ package demux_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -102,11 +103,37 @@ func TestInputWithoutTablesFails(t *testing.T) {
 
 func FuzzDemuxer(f *testing.F) {
 	f.Add(mediatest.MuxFrames(f, mediatest.GenerateFrames(0, 8, 4)), uint8(1))
+	for _, data := range mediatest.ListOddPrefixes() {
+		f.Add(data, uint8(1))
+	}
 	f.Fuzz(func(t *testing.T, data []byte, flags uint8) {
 		var chunks []protocol.Chunk
 		for payload := range slices.Chunk(data, 500) {
 			chunks = append(chunks, protocol.Chunk{ChunkHeader: protocol.ChunkHeader{Flags: protocol.ChunkFlags(int(flags) >> (len(chunks) % 8) & 7)}, Payload: payload})
 		}
-		require.Zero(t, len(remultiplex(demultiplex(t, chunks)))%mpegts.PacketBytes)
+		var demuxer demux.Demuxer
+		var frames []demux.Frame
+		for _, chunk := range chunks {
+			_ = demuxer.AddChunk(chunk, mediatest.CollectFrames(&frames)) // Flush returns the error.
+		}
+		if err := demuxer.Flush(mediatest.CollectFrames(&frames)); err != nil {
+			require.Equal(t, protocol.CodeBadRequest, protocol.GetCode(err))
+		}
+		output := remultiplex(frames)
+		require.Zero(t, len(output)%mpegts.PacketBytes)
+		require.LessOrEqual(t, len(output), 2*mpegts.MaxCopiedSetBytes+200*len(data))
 	})
+}
+
+func TestLimitsAdmitTheExtremesOfRealEncoders(t *testing.T) {
+	testenv.SkipSlowTest(t)
+	for options, expectedCount := range map[string]int{
+		"-f lavfi -i anullsrc -t 60 -c:a aac -muxdelay 200 -pes_payload_size 65000":                                2585,
+		"-f lavfi -i anullsrc -t 5 -c:a libopus -frame_duration 2.5 -b:a 6k":                                       2001,
+		"-f lavfi -i color=size=3840x2160 -frames:v 1 -c:v libx264 -preset ultrafast -x264-params slice-max-mbs=1": 1,
+		"-f lavfi -i color=size=16x16 -frames:v 2000 -c:v libx264 -g 1 -x264-params cqm=jvt":                       2000,
+	} {
+		input := mediatest.RunReference(t, strings.Fields(options+" -f mpegts -")...)
+		require.InDelta(t, expectedCount, len(demultiplex(t, mediatest.SplitLog(t, input))), float64(expectedCount/500), options)
+	}
 }

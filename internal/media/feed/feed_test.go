@@ -1,9 +1,11 @@
 package feed_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -155,3 +157,50 @@ func TestStreamThatOutgrowsTheBudgetLosesItsSubscribers(t *testing.T) {
 		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
 	})
 }
+
+func TestSlowSubscribersAreChargedAndEvicted(t *testing.T) {
+	const frameCount, frameBytes = 40, 4 << 20
+	keyframe := mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 1, 1))
+	payload := mediatest.Demultiplex(t, protocol.NewChunk(0, keyframe))[0].Payload
+	payload.Data = append(payload.Data, bytes.Repeat([]byte{0x55}, frameBytes)...)
+	synctest.Test(t, func(t *testing.T) {
+		var muxer mpegts.Muxer
+		budget := &feed.Budget{MaxBytes: 1 << 30}
+		hub := feed.NewHub(func(context.Context, string) (feed.Source, protocol.Offset, error) {
+			return generatedSource(func() []byte {
+				payload.DecodeTicks += mpegts.ClockRate
+				payload.PresentationTicks = payload.DecodeTicks
+				return muxer.AppendPayload(nil, payload)
+			}), 0, nil
+		}, budget)
+		t.Cleanup(hub.Wait)
+		prompt := subscribe(t, hub, "news")
+		prompt.SetEvictionHandler(func(cause error) { t.Errorf("a subscriber that reads every frame was evicted: %v", cause) })
+		var evictionCount, maxUsedBytes atomic.Int64
+		for range frameCount {
+			stalled, release, err := hub.Subscribe(t.Context(), "news")
+			require.NoError(t, err)
+			t.Cleanup(release)
+			stalled.SetEvictionHandler(func(error) { evictionCount.Add(1); go release() })
+			for _, subscription := range []*feed.Subscription{stalled, prompt} {
+				_, err = readPictures(t, subscription, 1)
+				require.NoError(t, err)
+			}
+			prompt.SkipToKeyframe()
+			synctest.Wait()
+			maxUsedBytes.Store(max(maxUsedBytes.Load(), budget.GetUsedBytes()))
+		}
+		require.Positive(t, evictionCount.Load())
+		require.InDelta(t, 90<<20, maxUsedBytes.Load(), 16<<20)
+	})
+}
+
+// generatedSource returns one chunk per second.
+type generatedSource func() []byte
+
+func (s generatedSource) ReadChunks(ctx context.Context) ([]protocol.Chunk, error) {
+	time.Sleep(time.Second)
+	return []protocol.Chunk{{Payload: s()}}, context.Cause(ctx)
+}
+
+func (generatedSource) Close() {}

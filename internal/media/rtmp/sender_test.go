@@ -65,3 +65,42 @@ func TestSenderCarriesAndDeclaresOnlyDecodableAudio(t *testing.T) {
 		})
 	}
 }
+
+// discardConn accepts every write.
+type discardConn struct{ bufferConn }
+
+func (*discardConn) Write(data []byte) (int, error) { return len(data), nil }
+
+func TestSenderCopiesNoFrameOfAnOddStream(t *testing.T) {
+	for shape := range mediatest.OddShapes {
+		frames := mediatest.ListOddFrames(shape)
+		allocatedBytes := mediatest.CountAllocatedBytes(func() {
+			output := newSender(new(discardConn))
+			for index := range frames {
+				require.NoError(t, output.WriteFrames(frames[index:index+1]), shape)
+			}
+		})
+		require.Less(t, allocatedBytes, 1<<20+256*len(frames), shape)
+	}
+}
+
+func TestChunkWriterKeepsEverySizeAndTime(t *testing.T) {
+	conn := new(bufferConn)
+	writer := newChunkWriter(conn)
+	var tags []flv.Tag
+	for _, milliseconds := range []uint32{0, 40, 40, 10, extendedTimestampMarker + 10, 1 << 31, 1 << 30} {
+		for _, bodyBytes := range []int{1, outputChunkBytes, outputChunkBytes + 1, 3 * outputChunkBytes} {
+			tags = append(tags, flv.Tag{Type: flv.TypeVideo, Milliseconds: milliseconds, Body: bytes.Repeat([]byte{byte(len(tags))}, bodyBytes)})
+			require.NoError(t, writer.writeMessage(tags[len(tags)-1], nil))
+			milliseconds += extendedTimestampMarker
+		}
+	}
+	require.NoError(t, writer.buffer.Flush())
+	reader := newChunkReader(&conn.buffer)
+	reader.chunkBytes = outputChunkBytes
+	for _, expected := range tags {
+		actual, err := reader.readMessage()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/covey-live/baton/internal/auth"
@@ -27,8 +28,11 @@ const (
 
 var (
 	mp4Files         = budget.NewFairSlots("MP4 files", maxMP4Files, budget.QueueTimeout)
-	mp4Budget        = &feed.Budget{MaxBytes: maxMP4FrameBytes, CPUShare: budget.NewCPUShare("MP4 files", mp4CPUShare)}
 	errRangeComplete = errors.New("the selected bytes were sent")
+	// getMP4Budget waits for the first request, because the share depends on max_cpu_count.
+	getMP4Budget = sync.OnceValue(func() *feed.Budget {
+		return &feed.Budget{MaxBytes: maxMP4FrameBytes, CPUShare: budget.NewCPUShare("MP4 files", mp4CPUShare)}
+	})
 )
 
 func isMP4Request(r *http.Request) bool {
@@ -54,7 +58,7 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer releaseSlot()
-	ctx, account := mp4Budget.OpenAccount(ctx)
+	ctx, account := getMP4Budget().OpenAccount(ctx)
 	defer account.Close()
 	file, hasFixedBytes, err := s.scanMP4(ctx, account, w.Header(), stream, requested, r.URL.Query().Get("format") == "thumbnail")
 	account.Pause()
