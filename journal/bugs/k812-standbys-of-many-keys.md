@@ -7,7 +7,9 @@
 **Fix.** At the limit, a publisher takes the slot of a standby of a stream with more sockets. An `admin` or `keys` request continues on an
 idle connection, whose number is bounded separately. A lower limit per stream was rejected: it only changes the number of keys.
 
-**Tests.** `TestStandbysOfSeveralKeysCannotFillANode`, `TestFullNodeEvictsOnlyStandbysOfStreamsWithMoreSockets`.
+**Second find,** by a tester (a model). An owner's sockets were never evicted, so 1,563 publishing streams with 64 each still filled a node.
+If no stream in the sample has a surplus standby, a publisher now takes a socket of a session, down to one per stream.
 
-**Cost.** On a full node, a stream may lose a standby. **Limit.** An owner's sockets are never evicted, so 1,563 publishing streams
-with 64 each still fill a node. Their keys can then be reset.
+**Tests.** `TestStandbysOfSeveralKeysCannotFillANode`, `TestFullNodeEvictsStandbysFirstAndLeavesEachStreamOneSocket`.
+
+**Cost.** On a full node, a stream may lose a standby, and a bonded session one of its links.

@@ -116,7 +116,8 @@ func FuzzDemuxer(f *testing.F) {
 		for _, chunk := range chunks {
 			_ = demuxer.AddChunk(chunk, mediatest.CollectFrames(&frames)) // Flush returns the error.
 		}
-		if err := demuxer.Flush(mediatest.CollectFrames(&frames)); err != nil {
+		err := demuxer.Flush(mediatest.CollectFrames(&frames))
+		if err != nil {
 			require.Equal(t, protocol.CodeBadRequest, protocol.GetCode(err))
 		}
 		output := remultiplex(frames)

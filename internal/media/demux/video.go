@@ -30,13 +30,12 @@ var (
 // parseVideo queues frame with its remaining fields, unless it has no picture that a decoder can decode.
 func (d *Demuxer) parseVideo(t *track, frame Frame) error {
 	codec := t.entry.Codec
-	frame.Data = append(t.remainder, t.pes.data...)
 	searchIndex := max(len(t.remainder)-len(mpegts.StartCode), 0)
-	if codec.HasNALUnits() && len(frame.Data) <= maxPrefixBytes && !containsSlice(codec, frame.Data[searchIndex:]) {
-		t.remainder = frame.Data
+	t.remainder = append(t.remainder, t.pes.data...)
+	if codec.HasNALUnits() && len(t.remainder) <= maxPrefixBytes && !containsSlice(codec, t.remainder[searchIndex:]) {
 		return nil
 	}
-	t.remainder = nil
+	frame.Data, t.remainder = t.remainder, nil
 	if codec.HasNALUnits() {
 		hasSlice, err := t.inspectUnits(&frame, &d.setCopies)
 		if err != nil || !hasSlice {

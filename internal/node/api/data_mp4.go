@@ -14,6 +14,7 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/mp4"
+	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
@@ -51,7 +52,7 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 	if requested.follow {
 		return protocol.Errorf(protocol.CodeBadRequest, "an MP4 file starts with the index of all its frames, so it excludes follow=true; use hls/live.m3u8")
 	}
-	ctx, releaseBinding := s.Keyring.BindContext(r.Context(), claims)
+	ctx, releaseBinding := s.Keyring.BindContext(logreader.WithTenant(r.Context(), claims.GetRootID()), claims)
 	defer releaseBinding()
 	ctx, releaseSlot, err := mp4Files.AcquireSlot(ctx, claims.GetRootID())
 	if err != nil {

@@ -1,6 +1,8 @@
 package logreader
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -20,9 +22,28 @@ const (
 	// admissionRetryDelay. Large chunks thus leave room for small ones.
 	admissionDivisor    = 8
 	admissionRetryDelay = 250 * time.Millisecond
+	// admissionTimeout ends the wait of a cursor whose batches are all dropped.
+	admissionTimeout = 20 * time.Second
+	// reserveBytes, beyond maxBulkBytes, are for the tenants that hold little: each may hold their free part
+	// divided by reserveDivisor. Beside one that has taken all else, the next thus gets a chunk of any size.
+	reserveBytes, reserveDivisor = 32 << 20, 4
 	// maxBatchAge limits the sharing of a batch, because only a new read detects a trim or a deletion.
 	maxBatchAge = 5 * time.Second
 )
+
+var errBulkLimit = protocol.Errorf(protocol.CodeOverloaded, "the node is sending %d bytes of reads behind the live end, which is its limit: this one waited for %v", maxBulkBytes, admissionTimeout)
+
+type tenantKey struct{}
+
+// WithTenant attributes the memory of the reads with the returned context to tenant. Other reads count for their stream.
+func WithTenant(ctx context.Context, tenant string) context.Context {
+	return context.WithValue(ctx, tenantKey{}, tenant)
+}
+
+func getTenant(ctx context.Context, stream string) string {
+	tenant, _ := ctx.Value(tenantKey{}).(string)
+	return cmp.Or(tenant, stream)
+}
 
 // batchKey holds the arguments of one read.Service.Read, or of FollowBroadcast if end is read.NoEnd.
 type batchKey struct {
@@ -49,13 +70,16 @@ type batch struct {
 	// sequence orders the batches of a table by the start of their reads.
 	sequence  uint64
 	startedAt time.Time
+	// tenant is that of the cursor that started the read.
+	tenant string
 	// maxBytes is 0 unless memory was short at the start.
 	maxBytes int
 	// completed wakes one cursor, which then closes ready. Waking the others, possibly thousands,
 	// thus happens outside the event loop.
 	completed, ready chan struct{}
-	// readResult is valid once ready is closed.
+	// readResult and isDropped are valid once ready is closed.
 	readResult
+	isDropped bool
 	// cancelRead is set before the cursor that started the read releases the batch.
 	cancelRead func()
 
@@ -74,10 +98,11 @@ type batchTable struct {
 	held         map[batchKey]*batch
 	lastSequence uint64
 	bulkBytes    int
+	tenantBytes  map[string]int
 }
 
 func newBatchTable(source batchSource) *batchTable {
-	return &batchTable{startRead: source, held: map[batchKey]*batch{}}
+	return &batchTable{startRead: source, held: map[batchKey]*batch{}, tenantBytes: map[string]int{}}
 }
 
 func (t *batchTable) getLastSequence() uint64 {
@@ -87,16 +112,16 @@ func (t *batchTable) getLastSequence() uint64 {
 }
 
 // acquireBatch returns the batch of key, which the caller must release.
-func (t *batchTable) acquireBatch(key batchKey) *batch {
+func (t *batchTable) acquireBatch(key batchKey, tenant string) *batch {
 	t.mutex.Lock()
 	b, found := t.held[key]
 	found = found && time.Since(b.startedAt) < maxBatchAge
 	if !found {
 		t.lastSequence++
-		b = &batch{key: key, sequence: t.lastSequence, startedAt: time.Now(), completed: make(chan struct{}, 1), ready: make(chan struct{})}
+		b = &batch{key: key, tenant: tenant, sequence: t.lastSequence, startedAt: time.Now(), completed: make(chan struct{}, 1), ready: make(chan struct{})}
 		t.held[key] = b
 		if t.bulkBytes > maxBulkBytes/2 {
-			b.maxBytes = 1 + (maxBulkBytes-t.bulkBytes)/shortBatchDivisor
+			b.maxBytes = 1 + max(maxBulkBytes-t.bulkBytes, 0)/shortBatchDivisor
 		}
 	}
 	b.referenceCount++
@@ -123,7 +148,7 @@ func (t *batchTable) publishBatch(b *batch) {
 		close(b.ready)
 		return
 	}
-	b.chunks = nil
+	b.chunks, b.isDropped = nil, true
 	time.AfterFunc(admissionRetryDelay, func() { close(b.ready) })
 }
 
@@ -135,14 +160,28 @@ func (t *batchTable) admitBatch(b *batch, size int, isBulk bool) (isAdmitted boo
 	case size == 0:
 		t.removeHeldBatch(b)
 	case !isBulk:
-	case size <= (maxBulkBytes-t.bulkBytes)/admissionDivisor:
+	case size <= max((maxBulkBytes-t.bulkBytes)/admissionDivisor, t.getReserveBytes(b.tenant)):
 		b.bulkBytes = size
-		t.bulkBytes += size
+		t.addUsage(b.tenant, size)
 	default:
 		t.removeHeldBatch(b)
 		return false
 	}
 	return true
+}
+
+// getReserveBytes returns what tenant may still take, however much the others hold. It requires the mutex.
+func (t *batchTable) getReserveBytes(tenant string) int {
+	return max((reserveBytes-max(t.bulkBytes-maxBulkBytes, 0))/reserveDivisor-t.tenantBytes[tenant], 0)
+}
+
+// addUsage requires the mutex.
+func (t *batchTable) addUsage(tenant string, byteCount int) {
+	t.bulkBytes += byteCount
+	t.tenantBytes[tenant] += byteCount
+	if t.tenantBytes[tenant] == 0 {
+		delete(t.tenantBytes, tenant)
+	}
 }
 
 // copyChunks detaches chunks from the larger buffers that they were read into.
@@ -160,7 +199,7 @@ func (t *batchTable) releaseBatch(b *batch) {
 	b.referenceCount--
 	if b.referenceCount == 0 {
 		t.removeHeldBatch(b)
-		t.bulkBytes -= b.bulkBytes
+		t.addUsage(b.tenant, -b.bulkBytes)
 	}
 	isAbandoned := b.referenceCount == 0 && !b.isPublished
 	t.mutex.Unlock()

@@ -18,6 +18,8 @@ type Cursor struct {
 	// current is the batch that is awaited, or the one that ReadChunks returned last.
 	current   *batch
 	isWaiting bool
+	// droppedSince is zero unless the last batch was dropped for lack of memory.
+	droppedSince time.Time
 	// unread holds the chunks that WaitForChunks received, which start at position.from.
 	unread []protocol.Chunk
 
@@ -101,7 +103,7 @@ func (c *Cursor) WaitForChunks(ctx context.Context, timeout <-chan time.Time) er
 		}
 		if !c.isWaiting {
 			c.releaseCurrentBatch()
-			c.current, c.isWaiting = c.batches.acquireBatch(c.position), true
+			c.current, c.isWaiting = c.batches.acquireBatch(c.position, getTenant(ctx, c.position.stream)), true
 		}
 		select {
 		case <-c.current.completed:
@@ -117,6 +119,15 @@ func (c *Cursor) WaitForChunks(ctx context.Context, timeout <-chan time.Time) er
 		c.unread, c.isWaiting = b.chunks, false
 		if len(b.chunks) == 0 {
 			c.releaseCurrentBatch()
+		}
+		switch {
+		case !b.isDropped:
+			c.droppedSince = time.Time{}
+		case c.droppedSince.IsZero():
+			c.droppedSince = time.Now()
+		case time.Since(c.droppedSince) >= admissionTimeout:
+			c.droppedSince = time.Time{}
+			return errBulkLimit
 		}
 		// An answer such as io.EOF may be obsolete if its read began before this cursor was opened.
 		if b.err != nil && b.sequence > c.openSequence {

@@ -203,3 +203,23 @@ func TestPrefixEndsOnlyAtTheResolvedEnd(t *testing.T) {
 	requireRead(nil, 1, nil)
 	requireRead(nil, 0, io.EOF)
 }
+
+func TestOneTenantCannotTakeAllReadMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		payload := make([]byte, protocol.MaxPayloadBytes)
+		table := newBatchTable(func(key batchKey, _ int, done func(readResult)) func() {
+			// A batch ends at the next multiple of the largest chunk.
+			done(readResult{chunks: []protocol.Chunk{{Payload: payload[key.from%protocol.MaxPayloadBytes:]}}, hasBacklog: true})
+			return func() {}
+		})
+		var err error
+		for index := protocol.Offset(1); err == nil; index++ {
+			startTime := time.Now()
+			err = openCursor(table, index*protocol.MaxPayloadBytes-100_000).WaitForChunks(WithTenant(t.Context(), "site"), nil)
+			require.True(t, err == nil || time.Since(startTime) < admissionTimeout+time.Second)
+		}
+		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
+		require.InDelta(t, maxBulkBytes, table.bulkBytes, 1<<20)
+		require.NoError(t, openCursor(table, 0).WaitForChunks(WithTenant(t.Context(), "other"), nil))
+	})
+}

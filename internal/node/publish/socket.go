@@ -49,7 +49,7 @@ type Socket struct {
 }
 
 // ActivateConnection is connlimit.Activate for an encoder of stream. At the node's limit it takes the slot of a
-// stream with more sockets, so that the standbys of a few streams cannot lock out the others.
+// stream with more sockets, so that the sockets of a few streams cannot lock out the others.
 func (s *Service) ActivateConnection(conn net.Conn, stream string) error {
 	err := connlimit.Activate(conn, connlimit.PriorityHigh)
 	if err == nil {
@@ -64,18 +64,23 @@ func (s *Service) ActivateConnection(conn net.Conn, stream string) error {
 	return connlimit.Activate(conn, connlimit.PriorityHigh)
 }
 
-// unregisterSurplusSocket returns nil, or a socket that is not an owner's, of a stream with at least two more than admittedStream.
+// unregisterSurplusSocket returns nil, or a socket of a stream with at least two more than admittedStream.
+// It prefers a standby to a socket of a session, which continues on its other ones.
 func (s *Service) unregisterSurplusSocket(admittedStream string) (evicted *Socket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	largestCount, sampleCount := 1, 0
+	minCount, highestRank, sampleCount := 2, 0, 0
 	if admitted := s.sockets[admittedStream]; admitted != nil {
-		largestCount += len(admitted.sockets)
+		minCount += len(admitted.sockets)
 	}
 	for _, stream := range s.sockets { // The order is random.
-		if len(stream.sockets) > largestCount {
-			if candidate := stream.findEvictionCandidate(); candidate.getPriority() != ownerPriority {
-				evicted, largestCount = candidate, len(stream.sockets)
+		if rank := len(stream.sockets); rank >= minCount {
+			candidate := stream.findEvictionCandidate()
+			if candidate.getPriority() != ownerPriority {
+				rank += MaxStreamSockets
+			}
+			if rank > highestRank {
+				evicted, highestRank = candidate, rank
 			}
 		}
 		sampleCount++
@@ -124,7 +129,7 @@ func (s *Service) AdmitSocket(request SocketRequest) *Socket {
 // ThrottleFrame sleeps until one more frame is within the stream's rate limit. Calls must not overlap.
 func (k *Socket) ThrottleFrame() error { return k.rateLimiter.throttleChunk(0) }
 
-// SetConnection exempts the socket from eviction while connection owns the stream.
+// SetConnection makes the socket the last of its stream to be evicted while connection owns the stream.
 func (k *Socket) SetConnection(connection *Connection) {
 	k.service.mutex.Lock()
 	defer k.service.mutex.Unlock()

@@ -39,18 +39,21 @@ func TestSocketLimitEvictsTheOldestSocketOfTheOldestKey(t *testing.T) {
 	})
 }
 
-func TestFullNodeEvictsOnlyStandbysOfStreamsWithMoreSockets(t *testing.T) {
+func TestFullNodeEvictsStandbysFirstAndLeavesEachStreamOneSocket(t *testing.T) {
 	runWithService(t, func(t *testing.T, service *Service) {
 		owner := startStream(t, service, newHello, nil).connection
-		var standbys []*Socket
+		var standbys, joined []*Socket
 		for range 3 {
-			service.AdmitSocket(SocketRequest{Stream: "news"}).SetConnection(owner)
+			joined = append(joined, service.AdmitSocket(SocketRequest{Stream: "news"}))
+			joined[len(joined)-1].SetConnection(owner)
 			standbys = append(standbys, service.AdmitSocket(SocketRequest{Stream: "sports"}))
 		}
 		service.AdmitSocket(SocketRequest{Stream: "weather"})
 		require.Same(t, standbys[0], service.unregisterSurplusSocket("weather"))
+		require.Same(t, joined[0], service.unregisterSurplusSocket("weather"))
 		require.Nil(t, service.unregisterSurplusSocket("weather"))
 		require.Same(t, standbys[1], service.unregisterSurplusSocket("traffic"))
+		require.Same(t, joined[1], service.unregisterSurplusSocket("traffic"))
 		require.Nil(t, service.unregisterSurplusSocket("traffic"))
 	})
 }
