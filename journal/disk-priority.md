@@ -93,3 +93,23 @@ Each was switched off in the model. Figures are from one to three seeds.
 | 12, replica roles | Link cut: the worst stream has 10.7 against 8.0 s. The shared disk's others have 999 against 842 ms, and a silent replica exceeds its test's limit. | Kept |
 
 The pacer adds a loop.
+
+## A latency that varies
+
+The rule "steady for 10 s" never accepted a latency that varies ([K1520](bugs/k1520-variable-sync-time.md)). `flow/disk_baseline.go` replaces it: after an excess has recurred for 2 s, the node reports a queue on purpose, until the
+latency has reached no new low for 3 s and 16 syncs. It then tolerates the peak plus the spread. The rule for a step stays, because it finds a slow disk within 2 s.
+
+The figures are from the simulator: 3 nodes and 10 streams for a varying disk, and 15 nodes and 60 streams for a shared device.
+
+| Attempt | Result |
+|---|---|
+| None | Third copies trailed by 53 to 112 s after 115 s, in 13 of 18 cases. |
+| Sample only appends | With optional traffic stopped, a third replica has none, and measured 0. The register probe now counts too. |
+| Leave the reported queue of an append as it was | Repair stayed below 1 MB/s at 50 to 200 ms. The allowance is now up to twice the recent peak of the probe, and not the whole tolerance, which may include a queue in the store. |
+| Two periods of 1.5 s | A device for 1.8 copies was accepted while its queue grew: 2.2 bytes sent per acked byte, against a limit of 1.2. A measurement now spans 16 syncs, which a growing queue never allows. |
+| Keep the highest result, and never revoke it | **A ratchet** on a device for 2.4 copies. The first period included the draining queue, optional traffic then stood at the tolerance, and acks went from 0.14 to 6.5 s, with 65 rolls. |
+| Restart at each new low, and revoke a tolerance under which the latency stands (kept) | Acks on that device stay at 0.09 to 0.24 s, with no roll. Third copies get about 15% less in the first two minutes. |
+| Skip the measurement after a confirmed step | No effect on slow phases. |
+
+In the tests, third copies now trail by over 2 s in under a sixth of the time, and for most distributions never. On four further seeds the same holds, except for 100 to 500 ms on all disks, with up to 22%. In one of them repair
+took over 100 s at a constant 200 ms on all disks. The load model passes; its disk scenarios move in both directions within the spread of their seeds.

@@ -51,3 +51,19 @@ That rise was the seeds' noise. These are geometric means of the p99s in ms, wit
 | On crowded hosts | 16 | 1,574; 1,543 | 1.02 ± 0.03 | 2,274; 2,276 | 902; 899 | 2,652; 3,467 |
 
 **Tests.** `TestThirdCopiesContinueBehindTheQueueOfOtherTraffic`, `TestThirdCopiesKeepYieldingOnAFullUplink`.
+
+## A queue above 100 ms
+
+Third copies that trail by 20 s, and by 80% of the time since they began to, count as starved. Their trials then tolerate the peak that remained while they yielded, and commits that lag by 200 ms more.
+
+| Option | Sawtooth every 2 s, up to 120, 150 and 200 ms: lag after 60 s | Real shortage |
+|---|---|---|
+| None | 51, 52 and 57 s | |
+| Tolerate the peak in every trial | The same: commits seem to wait at each drop of the queue, which ends the trial. | |
+| Starved at 20 s, if they get under a quarter just then | 1.8, 1.8 and 0.9 s | Two tests failed: an uplink with half the need for third copies also has such moments. |
+| **Starved by the whole episode (kept)** | 1.8, 1.8 and 0.9 s | Unchanged in the tests and the load model |
+
+**Test.** `TestStarvedThirdCopiesTolerateALongerQueueOfOtherTraffic`.
+
+**Open.** From 150 ms every 8 s, or 300 ms every 2 s, required copies yield too, and acks take 0.5 to 3 s. Third copies then still stop (`TestKnownIssueThirdCopiesStopBehindAQueueThatMakesCommitsLate`). They also trail if all disks are
+[slow in phases](k1520-variable-sync-time.md). The priority of a required copy for an old one was not built: a required window cannot see the queue of a shared device, which is the collapse in [the disk's priorities](../disk-priority.md).

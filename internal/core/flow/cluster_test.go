@@ -172,6 +172,17 @@ func (c *cluster) establishStreams(node *world.Node, count int) streamGroup {
 	return established
 }
 
+// recordStreams publishes count streams on the first node for duration, and ends them.
+func (c *cluster) recordStreams(count int, duration time.Duration) {
+	recorded := c.establishStreams(c.Nodes[0], count)
+	c.RunFor(duration)
+	for _, s := range recorded {
+		s.isResumed = false
+		s.node.Run(s.owner.End)
+	}
+	c.RunFor(time.Second)
+}
+
 func getChunk(sequence int) protocol.Chunk {
 	chunk := deltaChunk
 	if sequence%20 == 0 {

@@ -4,7 +4,7 @@
 // disk and a full link all show up in it. See journal/lateness.md.
 //
 // Invariants:
-//   - A window with nothing in flight has room within probeInterval, or maxPacerPause at a full device, except for the repair of a late node.
+//   - A window with nothing in flight has room within probeInterval, or maxPacerPause at a full device, or maxRepairPause for the repair of a late node.
 //   - Everything here costs or saves time only. No promise depends on it.
 package flow
 

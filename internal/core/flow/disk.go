@@ -28,6 +28,8 @@ type diskMonitor struct {
 
 	// probeLatency is that of the last probe, which began at probedAt. syncLatency excludes its probeTransferTime of appends.
 	syncLatency, probeLatency, probedAt, probeTransferTime time.Duration
+	// syncPeak is the highest recent syncLatency.
+	syncPeak time.Duration
 	// unloadedLatency is that of the last append that had the disk to itself. It fades within 30 s.
 	unloadedLatency time.Duration
 	// tickLatency covers this tick, and bootLatency the whole boot.
@@ -103,17 +105,23 @@ func (d *diskMonitor) getUnloadedLatency() time.Duration {
 	if d.isProbing {
 		syncLatency = max(syncLatency, d.env.Now()-d.probedAt-d.probeTransferTime)
 	}
-	return 2 * syncLatency
+	return max(2*syncLatency, min(d.excess.baseline.toleratedLatency, 2*d.syncPeak)) // The tolerance may include a queue in the store.
 }
 
 // getDeviceDelay returns the part of the excess latency that register writes meet too. That queue is in the device, where reads
 // and other nodes may add to it. The rest is in the store, and the windows limit it.
 func (d *diskMonitor) getDeviceDelay() time.Duration {
-	probeLatency := d.probeLatency
-	if d.isProbing {
-		probeLatency = max(probeLatency, d.env.Now()-d.probedAt)
+	if d.excess.baseline.isMeasuring {
+		return LateThreshold
 	}
-	return min(d.excess.getDelay(), probeLatency)
+	return min(d.excess.getDelay(), d.getProbeLatency())
+}
+
+func (d *diskMonitor) getProbeLatency() time.Duration {
+	if d.isProbing {
+		return max(d.probeLatency, d.env.Now()-d.probedAt)
+	}
+	return d.probeLatency
 }
 
 func (d *diskMonitor) update(elapsed time.Duration) {
@@ -122,6 +130,7 @@ func (d *diskMonitor) update(elapsed time.Duration) {
 		silence = d.env.Now() - d.progressAt
 	}
 	d.excess.update(d.env.Now(), d.tickLatency, silence)
+	d.updateBaseline(elapsed)
 	d.pacer.update(d.getDeviceDelay() > minQueueDelay, elapsed)
 	isDelayed := d.tickLatency.value > minQueueDelay || d.tickLatency.count == 0 && d.pendingBytes > 0
 	if d.tickLatency.count == 0 {
@@ -129,7 +138,7 @@ func (d *diskMonitor) update(elapsed time.Duration) {
 	}
 	d.tickLatency, d.bandwidth = minimum{}, max(minDiskBandwidth, d.bandwidth*bandwidthDecay)
 	d.unloadedLatency -= d.unloadedLatency / 100
-	if isDelayed || d.syncLatency > minQueueDelay {
+	if isDelayed || d.syncLatency > minQueueDelay || d.excess.baseline.isMeasuring {
 		d.measureSyncLatency()
 	}
 	// unloadedLatency covers appends that are slow by themselves, as when chunks have their own volume.
@@ -138,6 +147,13 @@ func (d *diskMonitor) update(elapsed time.Duration) {
 	} else {
 		d.slowTicks = max(d.slowTicks-1, 0)
 	}
+}
+
+// updateBaseline also samples the probe, since a disk without optional traffic may have no appends.
+func (d *diskMonitor) updateBaseline(elapsed time.Duration) {
+	d.syncPeak = updatePeak(d.syncPeak, d.syncLatency, elapsed)
+	hasExcess := d.getDeviceDelay() > minQueueDelay || d.excess.getDelay() > LateThreshold
+	d.excess.baseline.update(d.env.Now(), elapsed, max(d.excess.getLatency(), d.getProbeLatency()), hasExcess)
 }
 
 func (d *diskMonitor) estimateTransferTime(byteCount int) time.Duration {
@@ -170,7 +186,7 @@ func (c *Controller) updateDiskLateness() {
 		c.onTimeAt = c.env.Now() + onTimeDuration
 	}
 	if delay > LateThreshold {
-		c.lateUntil = c.env.Now() + lateMemory
+		c.recordLateness()
 	}
 }
 

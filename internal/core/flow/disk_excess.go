@@ -5,16 +5,16 @@ import "time"
 const (
 	// A latency that doubles between two ticks, and rises by minStep too, has made a step.
 	minStep = 30 * time.Millisecond
-	// A period is steady if its lowest latency is within steadyRatio of that of the first one.
+	// A period is steady if its lowest latency is within steadyRatio of that of the step.
 	steadyPeriod, steadyRatio = time.Second, 1.25
-	// A queue can stay level for seconds while the required copies nearly fill the disk. A new latency must therefore be
-	// steady for minSteadyCount periods, or begin with a step and repeat within repeatRatio.
-	minSteadyCount, repeatRatio = 10, 1.03
+	// A queue can stay level for seconds while the required copies nearly fill the disk. A new latency must therefore
+	// begin with a step, and repeat within repeatRatio.
+	repeatRatio = 1.03
 )
 
 // diskExcess is the latency of appends beyond that of the unloaded disk. A node cannot count the bytes that other nodes or
 // reads have queued in the device, so it takes any rise for a queue, which stops optional traffic. A queue then drains, or keeps
-// growing. Only a latency that stays steady belongs to the disk. See journal/disk-priority.md.
+// growing. Only a latency that repeats after a step, or that diskBaseline has measured, belongs to the disk. See journal/disk-priority.md.
 type diskExcess struct {
 	// baseLatency is that of the unloaded disk. latencies excludes the time for which syncs may be deferred.
 	baseLatency time.Duration
@@ -22,9 +22,9 @@ type diskExcess struct {
 	// measuredLatency is that of the latest tick with a completion. stepLatency is that after the first step, until the excess ends.
 	measuredLatency, stepLatency time.Duration
 	// tickLatency includes the deferral, and period covers the half period up to periodEnd.
-	tickLatency, period                                  minimum
-	periodEnd, periodPeak, previousLowest, steadyLatency time.Duration
-	steadyCount                                          int
+	tickLatency, period                   minimum
+	periodEnd, periodPeak, previousLowest time.Duration
+	baseline                              diskBaseline
 }
 
 // update ends a tick, in which the appends had at least the latency undeferred, or no completion for silence.
@@ -44,8 +44,7 @@ func (e *diskExcess) update(now time.Duration, undeferred minimum, silence time.
 	}
 	switch {
 	case e.stepLatency == 0 && latency > 2*e.measuredLatency+minStep:
-		e.stepLatency = latency
-		e.previousLowest, e.steadyLatency, e.steadyCount = latency, latency, 0
+		e.stepLatency, e.previousLowest = latency, latency
 		e.startPeriod(now)
 	case latency <= 2*e.baseLatency+minQueueDelay/2:
 		e.stepLatency = 0
@@ -68,12 +67,7 @@ func (e *diskExcess) startPeriod(now time.Duration) {
 func (e *diskExcess) completePeriod(lowest time.Duration) {
 	isRepeated := isWithinRatio(lowest, e.previousLowest, repeatRatio) && float64(lowest) <= steadyRatio*float64(e.stepLatency)
 	e.previousLowest = lowest
-	if !isWithinRatio(lowest, e.steadyLatency, steadyRatio) || float64(e.periodPeak) > 2*steadyRatio*float64(lowest) {
-		e.steadyLatency, e.steadyCount = lowest, 0
-		return
-	}
-	e.steadyCount++
-	if isRepeated || e.steadyCount >= minSteadyCount {
+	if isRepeated && float64(e.periodPeak) <= 2*steadyRatio*float64(lowest) {
 		e.baseLatency = lowest
 	}
 }
@@ -82,7 +76,12 @@ func isWithinRatio(a, b time.Duration, ratio float64) bool {
 	return float64(max(a, b)) <= ratio*float64(min(a, b))
 }
 
-// getDelay ignores a stall that only one tick has seen. An append may wait for a sync in progress before its own.
-func (e *diskExcess) getDelay() time.Duration {
-	return max(0, min(e.latencies[0], e.latencies[1])-2*e.baseLatency)
+// getLatency ignores a stall that only one tick has seen.
+func (e *diskExcess) getLatency() time.Duration { return min(e.latencies[0], e.latencies[1]) }
+
+// getOwnLatency allows for a sync in progress, for which an append may wait before its own.
+func (e *diskExcess) getOwnLatency() time.Duration {
+	return max(2*e.baseLatency, e.baseline.toleratedLatency)
 }
+
+func (e *diskExcess) getDelay() time.Duration { return max(0, e.getLatency()-e.getOwnLatency()) }

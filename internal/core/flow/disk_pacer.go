@@ -9,6 +9,8 @@ const (
 	// The rate then doubles within ceilingDoublingTime. Each second it also grows by minRateGrowth bytes per second, or
 	// for each trailing copy by up to maxCopyRateGrowth, which is 17% of 6 Mbps.
 	minRateGrowth, maxCopyRateGrowth = 32 << 10, 128 << 10
+	// repairRateGrowth is that of a node whose repair waits, so that it uses the seconds between the queues of other programs.
+	repairRateGrowth = 8 * maxCopyRateGrowth
 	// pacingDuration after its last queue, a device has no limit.
 	pacingDuration = 4 * ceilingDoublingTime
 	// maxPacerPause lets optional traffic make progress through a queue that never ends.

@@ -3,12 +3,15 @@ package flow
 import "time"
 
 const (
-	// maxForeignDelay keeps the target queue of third copies at or below that of required ones.
-	maxForeignDelay = 80 * time.Millisecond
+	// minToleratedDelay raises the target queue of third copies to that of required ones.
+	minToleratedDelay = 80 * time.Millisecond
 	// A trial needs a mean queue of minForeignDelay. Keyframes cause as much only on a nearly full link.
 	minForeignDelay = 15 * time.Millisecond
 	// It also needs third copies that have yielded so much and so long that a queue of their own has drained.
 	minYieldRatio, minYieldLateness = 0.75, time.Second
+	// Third copies starve if they trail by starvationLateness, and by starvationRatio of the time since they began to.
+	// They then tolerate any queue that remained without them.
+	starvationLateness, starvationRatio = 20 * time.Second, 0.8
 	// foreignQueueTimeout spans a cycle of a bulk TCP connection.
 	foreignQueueTimeout = 10 * time.Second
 	// The backoff quadruples with each trial that ends before the third copies have caught up.
@@ -19,11 +22,14 @@ const (
 // remains while they yield is either that, or one of the required copies. A trial tells them apart: the third copies
 // ignore the queue, and only the node's own grows with them. See journal/bugs/k1270-third-copies-behind-a-standing-queue.md.
 type foreignQueue struct {
-	// toleratedDelay is maxForeignDelay during a trial, and otherwise 0.
-	toleratedDelay time.Duration
+	// toleratedDelay is 0 outside a trial. peakDelay is the highest recent queue while the third copies yielded.
+	toleratedDelay, peakDelay time.Duration
 	// These are moving averages of the queue, and of the part of their need that the third copies do not get.
 	meanDelay  time.Duration
 	yieldRatio float64
+	// isStarved lasts until the third copies have caught up, which they last had at caughtUpAt.
+	isStarved  bool
+	caughtUpAt time.Duration
 	// observedAt is the last tick with a queue.
 	observedAt           time.Duration
 	nextTrialAt, backoff time.Duration
@@ -36,21 +42,29 @@ func (c *Controller) updateForeignQueue(networkDelay, elapsed time.Duration) {
 		q.observedAt = now
 	}
 	if !c.IsTrailing() {
-		q.backoff = 0
+		q.backoff, q.isStarved, q.caughtUpAt = 0, false, now
 	}
 	q.meanDelay = time.Duration(smooth(float64(q.meanDelay), float64(networkDelay), elapsed, rateTimeConstant))
 	q.yieldRatio = smooth(q.yieldRatio, max(0, float64(ages[0]-ages[1])/float64(elapsed)), elapsed, rateTimeConstant)
+	if q.toleratedDelay == 0 && q.yieldRatio > minYieldRatio {
+		q.peakDelay = updatePeak(q.peakDelay, networkDelay, elapsed)
+	}
+	trialDelay, maxCommitDelay := minToleratedDelay, maxOnTimeDelay
+	q.isStarved = q.isStarved || ages[0] > starvationLateness && float64(ages[0]) > starvationRatio*float64(now-q.caughtUpAt)
+	if q.isStarved {
+		trialDelay, maxCommitDelay = max(minToleratedDelay, q.peakDelay), LateThreshold+q.peakDelay
+	}
 	switch {
-	case networkDelay > minQueueDelay+maxForeignDelay, c.commits.ages[0] > networkDelay+maxOnTimeDelay: // The node lacks capacity.
+	case networkDelay > minQueueDelay+trialDelay, c.commits.ages[0] > networkDelay+maxCommitDelay: // The node lacks capacity.
 		if q.toleratedDelay > 0 {
 			q.backoff = min(max(minTrialBackoff, 4*q.backoff), maxTrialBackoff)
 			q.nextTrialAt = now + q.backoff
 		}
 		q.toleratedDelay, q.meanDelay = 0, 0
 	case now > q.observedAt+foreignQueueTimeout:
-		q.toleratedDelay = 0
+		q.toleratedDelay, q.peakDelay = 0, 0
 	case q.meanDelay > minForeignDelay && q.yieldRatio > minYieldRatio && ages[0] > minYieldLateness && now >= q.nextTrialAt:
-		q.toleratedDelay = maxForeignDelay
+		q.toleratedDelay = trialDelay
 	}
 }
 

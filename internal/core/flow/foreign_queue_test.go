@@ -9,6 +9,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/flow"
 	"github.com/covey-live/baton/internal/core/segment"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -69,6 +70,26 @@ func TestThirdCopiesContinueBehindTheQueueOfOtherTraffic(t *testing.T) {
 			})
 		}
 	}
+}
+
+// checkCopiesBehindBulkTransfer allows for the 20 s after which third copies count as starved.
+func checkCopiesBehindBulkTransfer(t *testing.T, peakDelay, period time.Duration) {
+	c := startFiveSites(t, 60*time.Millisecond)
+	c.establishStreams(c.Nodes[0], 10)
+	c.addBulkTransfer(c.Nodes[0], peakDelay, period)
+	c.RunFor(time.Minute)
+	require.Less(t, c.getMeanCopyLag(), 5*time.Second, "the third copies trail on links with spare capacity")
+}
+
+func TestStarvedThirdCopiesTolerateALongerQueueOfOtherTraffic(t *testing.T) {
+	for _, peakDelay := range []time.Duration{120 * time.Millisecond, 150 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(peakDelay.String(), func(t *testing.T) { checkCopiesBehindBulkTransfer(t, peakDelay, 2*time.Second) })
+	}
+}
+
+func TestKnownIssueThirdCopiesStopBehindAQueueThatMakesCommitsLate(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1270", "the third copies trail on links with spare capacity")
+	checkCopiesBehindBulkTransfer(t, 200*time.Millisecond, 8*time.Second)
 }
 
 // The uplink has 1.2 times what the required copies need, and other traffic keeps a queue beyond it.

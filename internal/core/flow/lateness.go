@@ -35,14 +35,16 @@ type lateness struct {
 	// sessionGrowth sums that growth since sampledAt.
 	sessionGrowth, sampledAt time.Duration
 	// timerLag sums the delays of the ticks, which fade over lateMemory.
-	timerLag                      time.Duration
-	onTimeAt, lateUntil           time.Duration
-	isLateReceiver, hasLateSender bool
+	timerLag                       time.Duration
+	onTimeAt, lateSince, lateUntil time.Duration
+	isLateReceiver, hasLateSender  bool
 }
 
-// SetVerdicts records whether most senders find this node late, and whether any does.
+// SetVerdicts records whether most senders find this node late, and whether any does. Slow syncs make it late at any
+// load, so nothing yields to that.
 func (c *Controller) SetVerdicts(isLateReceiver, hasLateSender bool) {
-	c.isLateReceiver, c.hasLateSender = isLateReceiver, hasLateSender
+	hasSlowSyncs := c.disk.excess.getOwnLatency() >= LateThreshold && c.disk.excess.getDelay() <= minQueueDelay
+	c.isLateReceiver, c.hasLateSender = isLateReceiver && !hasSlowSyncs, hasLateSender && !hasSlowSyncs
 }
 
 // IsLate reports that most of this node's commits stay late, or that most of its sessions fall further behind. The
@@ -77,6 +79,13 @@ func (c *Controller) GetMaxLateness() time.Duration {
 // WasLate reports that the node was late within lateMemory.
 func (c *Controller) WasLate() bool { return c.env.Now() < c.lateUntil }
 
+func (c *Controller) recordLateness() {
+	if !c.WasLate() {
+		c.lateSince = c.env.Now()
+	}
+	c.lateUntil = c.env.Now() + lateMemory
+}
+
 // IsOnTime reports that the node may take further work. It is not the opposite of IsLate: a node may be neither.
 func (c *Controller) IsOnTime() bool { return c.env.Now() >= c.onTimeAt }
 
@@ -99,7 +108,7 @@ func (c *Controller) updateLateness(elapsed time.Duration) {
 		c.onTimeAt = c.env.Now() + onTimeDuration
 	}
 	if c.IsLate() || c.isLateReceiver {
-		c.lateUntil = c.env.Now() + lateMemory
+		c.recordLateness()
 	}
 	c.env.Metrics.Set(&latenessMetric, c.commits.ages[0].Seconds())
 }

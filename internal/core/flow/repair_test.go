@@ -23,13 +23,7 @@ func TestRepairUsesSpareCapacityWithoutDelayingAcks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startThreeSites(t, 0, 80*time.Millisecond)
-			recorded := c.establishStreams(c.Nodes[0], recordedCount)
-			c.RunFor(50 * time.Second)
-			for _, s := range recorded {
-				s.isResumed = false
-				s.node.Run(s.owner.End)
-			}
-			c.RunFor(time.Second)
+			c.recordStreams(recordedCount, 50*time.Second)
 			for _, node := range c.Nodes {
 				getBottleneck(node).BytesPerSecond = capacity * streamRate
 			}

@@ -82,13 +82,7 @@ func TestRepairOfLastCopiesUsesASharedDeviceWithoutDelayingAcks(t *testing.T) {
 	const capacity, liveCount, seconds = 60, 10, 15
 	c := startThreeSites(t, 0, roundTrip)
 	emptied := c.Nodes[1:]
-	recorded := c.establishStreams(c.Nodes[0], 30)
-	c.RunFor(40 * time.Second)
-	for _, s := range recorded {
-		s.isResumed = false
-		s.node.Run(s.owner.End)
-	}
-	c.RunFor(time.Second)
+	c.recordStreams(30, 40*time.Second)
 	for _, node := range emptied {
 		node.Crash()
 		for _, key := range node.Disk.ListSegments() {
