@@ -44,6 +44,7 @@ type datagram struct {
 // connection is the receiving side of SRT's live mode. One goroutine runs it.
 type connection struct {
 	handshake
+	rebinding
 	inbox      chan datagram
 	passphrase string
 	// onAccept runs once inbox is replaced by one for data packets.
@@ -84,7 +85,7 @@ func (c *connection) acceptCaller() <-chan delivery {
 	c.buffer = reorderBuffer{next: c.request.InitialPacketSequenceNumber, acknowledged: c.request.InitialPacketSequenceNumber, deliveries: make(chan delivery, maxBufferedPackets)}
 	now := time.Now()
 	c.lastPacketTime, c.lastDataTime, c.lastTickTime, c.recoveryTime = now, now, now, now
-	c.inbox = make(chan datagram, maxInboxPackets)
+	c.inbox, c.rebinding = make(chan datagram, maxInboxPackets), rebinding{c.address, now}
 	c.onAccept()
 	c.sendAcceptance()
 	return c.buffer.deliveries
@@ -180,6 +181,10 @@ func (c *connection) selectGaps(receivedCount int) []circular.Number {
 
 // handleDatagram ignores keepalives, and requests to drop packets: only its deadline ends a gap.
 func (c *connection) handleDatagram(received datagram) {
+	isAdmitted := c.admitSource(received)
+	if !isAdmitted {
+		return
+	}
 	c.lastPacketTime = c.lastTickTime
 	switch header := received.Header(); {
 	case !header.IsControlPacket:

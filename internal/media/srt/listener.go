@@ -35,8 +35,10 @@ type listener struct {
 
 	mutex sync.Mutex
 	// inboxes has an entry for each running connection. It gets no new one once isStopping is set.
-	inboxes    map[connectionKey]chan<- datagram
-	isStopping bool
+	inboxes map[connectionKey]chan<- datagram
+	// publisherInboxes has those of the accepted publishers, which may continue from another port.
+	publisherInboxes map[hostKey]chan<- datagram
+	isStopping       bool
 	// pendingCount is the number of connections whose caller is not yet accepted.
 	pendingCount int
 }
@@ -56,7 +58,7 @@ func Listen(address, passphrase string) (media.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &listener{socket: socket, passphrase: passphrase, secret: []byte(rand.Text()), inboxes: map[connectionKey]chan<- datagram{}}, nil
+	return &listener{socket: socket, passphrase: passphrase, secret: []byte(rand.Text()), inboxes: map[connectionKey]chan<- datagram{}, publisherInboxes: map[hostKey]chan<- datagram{}}, nil
 }
 
 // Addr implements media.Listener.
@@ -82,7 +84,7 @@ func (l *listener) dispatchDatagrams(ctx context.Context, handler media.Handler)
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
-		case received.Header().IsControlPacket && received.Header().ControlType == packet.CTRLTYPE_HANDSHAKE:
+		case isHandshake(received):
 			l.handleHandshake(ctx, handler, received, source)
 		default:
 			l.forwardPacket(connectionKey{source, received.Header().DestinationSocketId}, received)
@@ -90,11 +92,18 @@ func (l *listener) dispatchDatagrams(ctx context.Context, handler media.Handler)
 	}
 }
 
-// forwardPacket reports whether the connection exists. A packet that does not fit is retransmitted.
+func isHandshake(received packet.Packet) bool {
+	return received.Header().IsControlPacket && received.Header().ControlType == packet.CTRLTYPE_HANDSHAKE
+}
+
+// forwardPacket reports whether a connection has exactly this key. A packet that does not fit is retransmitted.
 func (l *listener) forwardPacket(key connectionKey, received packet.Packet) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	inbox, found := l.inboxes[key]
+	if !found && !isHandshake(received) {
+		inbox, received.Header().Addr = l.publisherInboxes[key.omitPort()], net.UDPAddrFromAddrPort(key.source)
+	}
 	select {
 	case inbox <- datagram{received, time.Now()}:
 	default:
@@ -116,6 +125,9 @@ func (l *listener) startConnection(ctx context.Context, handler media.Handler, k
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.inboxes[key] = c.inbox
+		if !c.isReader {
+			l.publisherInboxes[key.omitPort()] = c.inbox
+		}
 		leavePending()
 	}
 	l.connections.Go(func() {
@@ -123,6 +135,7 @@ func (l *listener) startConnection(ctx context.Context, handler media.Handler, k
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		delete(l.inboxes, key)
+		delete(l.publisherInboxes, key.omitPort())
 		leavePending()
 		l.memory.packetCount.Add(-int64(c.chargedCount))
 	})

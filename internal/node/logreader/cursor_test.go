@@ -223,3 +223,12 @@ func TestOneTenantCannotTakeAllReadMemory(t *testing.T) {
 		require.NoError(t, openCursor(table, 0).WaitForChunks(WithTenant(t.Context(), "other"), nil))
 	})
 }
+
+func TestLiveLogThatSkipsPastTheLimitIsTrimmed(t *testing.T) {
+	table := newTestTable(func(_ batchKey, done readCallback) { done([]protocol.Chunk{protocol.NewChunk(100, []byte{1})}, nil) })
+	cursor := newCursor(table, batchKey{stream: "news~1", end: read.NoEnd, kind: kindReadLiveLog})
+	defer cursor.Close()
+	cursor.LimitOffset(100)
+	_, err := cursor.ReadChunks(t.Context(), nil)
+	require.Equal(t, protocol.CodeOffsetTrimmed, protocol.GetCode(err))
+}

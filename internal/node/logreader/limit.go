@@ -122,6 +122,10 @@ func (c *Cursor) applyLimits(ctx context.Context, timeout <-chan time.Time) (isC
 		c.unread = nil
 		return false, io.EOF
 	}
+	if c.unread[0].Offset >= c.limit { // A live log has dropped the bytes up to the limit, and continues above it.
+		c.unread = nil
+		return false, protocol.Errorf(protocol.CodeOffsetTrimmed, "the log no longer has the bytes from offset=%d to offset=%d", c.position.from, c.limit)
+	}
 	c.unread = c.unread[:sort.Search(len(c.unread), func(index int) bool { return c.unread[index].Offset >= c.limit })]
 	return true, nil
 }
