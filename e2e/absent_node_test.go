@@ -40,7 +40,7 @@ func TestNewClusterNamesAnAbsentNodeAndContinuesAfterItsDeclaration(t *testing.T
 		_, body := c.sendRequest(running[0], http.MethodGet, "/readyz")
 		return strings.Contains(string(body), "awaits ["+string(absent.ID)+"]") && strings.Contains(string(body), "declare-lost")
 	})
-	c.startClient(running, "cluster", "declare-lost", string(absent.ID), "--accept-data-loss").requireSuccess()
+	c.startClient(running, "cluster", "declare-lost", string(absent.ID), "--accept-data-loss", "unconfirmed,unread").requireSuccess()
 	for _, node := range running {
 		c.waitUntilReady(node)
 	}

@@ -90,8 +90,8 @@ func (c lastCopyCluster) namesStream() bool {
 }
 
 // requireSalvage overrides the refusal, and then starts the declared node.
-func (c lastCopyCluster) requireSalvage() {
-	c.declareHolderLost("--accept-data-loss").requireFailure(`no complete copy on any working disk; see stream "news"`)
+func (c lastCopyCluster) requireSalvage(obstacleKind string) {
+	c.declareHolderLost("--accept-data-loss", obstacleKind+":"+string(c.damaged.ID)+",unconfirmed,last-copies:9").requireFailure(`no complete copy on any working disk; see stream "news"`)
 	waitUntil(c.t, "the status names the stream between shard moves", c.namesStream)
 	require.NoError(c.t, c.holder.Start())
 	requireEqualBytes(c.t, c.data, c.readStream(c.others[:1], "news"))
@@ -104,8 +104,8 @@ func (c lastCopyCluster) requireSalvage() {
 func TestDeclarationIsRefusedAfterKnownCorruptionAndIsSalvagedIfForced(t *testing.T) {
 	c := startLastCopyCluster(t, "abc", lastCopyCluster.corruptCopy)
 	waitUntil(t, "repair finds the corruption", func() bool { return bytes.Contains(readFile(t, c.damaged.LogFile), []byte("chunk file is corrupt")) })
-	c.declareHolderLost().requireFailure("[" + string(c.damaged.ID) + "] have unreadable copies")
-	c.requireSalvage()
+	c.declareHolderLost("--accept-data-loss", "unconfirmed,unread").requireFailure("[obstacle damaged:" + string(c.damaged.ID) + "]")
+	c.requireSalvage("damaged")
 }
 
 func TestDeclarationIsRefusedWhileAWipedNodeIsSilentAndIsSalvagedIfForced(t *testing.T) {
@@ -120,7 +120,7 @@ func TestDeclarationIsRefusedWhileAWipedNodeIsSilentAndIsSalvagedIfForced(t *tes
 	c.declareHolderLost().requireFailure(refusal)
 
 	c.startNode(c.damaged)
-	c.requireSalvage()
+	c.requireSalvage("unrestored")
 	waitUntil(t, "no segment is named", func() bool { return !c.namesStream() })
 	c.declareHolderLost().requireSuccess()
 	require.NoError(t, c.holder.Kill())

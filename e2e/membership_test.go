@@ -142,8 +142,9 @@ func TestLostSiteIsDeclaredWithoutQuorumAndReplaced(t *testing.T) {
 		return metrics["baton_unreachable_peers"] == 1 && metrics["baton_ready"] == 0
 	})
 
-	c.startClient(survivors, "cluster", "declare-lost", "c", "--no-wait").requireFailure("they rebooted")
-	c.startClient(survivors, "cluster", "declare-lost", "c", "--no-wait", "--accept-data-loss").requireSuccess()
+	c.startClient(survivors, "cluster", "declare-lost", "c", "--no-wait").requireFailure("[obstacle unconfirmed:a/1")
+	c.startClient(survivors, "cluster", "declare-lost", "c", "--accept-data-loss", "all").requireFailure(`obstacle "all"`)
+	c.startClient(survivors, "cluster", "declare-lost", "c", "--no-wait", "--accept-data-loss", "unconfirmed,unread").requireSuccess()
 	c.publishBytes(survivors, "news", data)
 	require.Contains(t, string(c.startClient(survivors, "cluster", "status").requireSuccess()), "baton cluster add")
 	c.startAddition(survivors, "c").requireFailure("new name")

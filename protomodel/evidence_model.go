@@ -6,7 +6,7 @@ import "slices"
 //
 // One segment has three replicas in three sites. Node 0 is declared lost, and keeps its disk. The other two may
 // lose their copies, and a record that two of the three accepted, any number of times.
-// Corruption that no read has found is outside the model.
+// One copy at a time may have corruption that no read has found.
 
 const evidenceNodeCount = 3
 
@@ -14,6 +14,8 @@ type evidenceConfig struct{ Options }
 
 type evidenceNode struct {
 	hasCopy, hasRecord bool
+	// isCorrupt is set for a copy that only the index has.
+	isCorrupt bool
 	// isCatchingUp is set from a start that the witness did not verify until the merge of L5.
 	isCatchingUp bool
 	// isSilent is set while the node is stopped, or cut off from the coordinator.
@@ -46,6 +48,7 @@ func (config *evidenceConfig) EmitSuccessors(state *evidenceState, emit func(Ste
 			if isEnabled {
 				next := *state
 				edit(&next.nodes[index])
+				next.nodes[index].isCorrupt = next.nodes[index].isCorrupt && next.nodes[index].hasCopy
 				emit(Step{format, index, 0, 0}, next)
 			}
 		}
@@ -62,7 +65,8 @@ func (config *evidenceConfig) EmitSuccessors(state *evidenceState, emit func(Ste
 	}
 	hasAllReports := config.reportsIntactDisk(state.nodes[1]) && config.reportsIntactDisk(state.nodes[2])
 	canErase := state.countCompleteCopies() >= 2 && !state.nodes[1].isCatchingUp && !state.nodes[2].isCatchingUp
-	if state.isAcked && state.nodes[0].isSilent && (hasAllReports || canErase) {
+	isLastCopyRead := state.hasIntactSurvivingCopy() || !state.hasCorruptCopy() || config.Has(noReadOfLastCopy)
+	if state.isAcked && state.nodes[0].isSilent && (hasAllReports || canErase) && isLastCopyRead {
 		next := *state
 		next.isDeclared = true
 		emit(Step{"node 0 is declared lost", 0, 0, 0}, next)
@@ -89,7 +93,9 @@ func (config *evidenceConfig) emitDiskSteps(state *evidenceState, current eviden
 		node.hasRecord, node.isCatchingUp = slices.ContainsFunc(state.nodes[:], func(peer evidenceNode) bool { return peer.hasRecord }), false
 	})
 	change(current.hasCopy, "node %d finds its copy corrupt", func(node *evidenceNode) { node.hasCopy, node.hasDamagedCopy = false, true })
-	change(state.countCompleteCopies() > 0, "repair completes the copy of node %d", func(node *evidenceNode) { node.hasCopy, node.hasDamagedCopy = true, false })
+	change(current.hasCopy && !state.hasCorruptCopy(), "the copy of node %d becomes corrupt", func(node *evidenceNode) { node.isCorrupt = true })
+	hasSource := slices.ContainsFunc(state.nodes[:], func(node evidenceNode) bool { return node.hasCopy && !node.isCorrupt && !node.isSilent })
+	change(hasSource, "repair completes the copy of node %d", func(node *evidenceNode) { node.hasCopy, node.isCorrupt, node.hasDamagedCopy = true, false, false })
 	isAuditFinished := !state.isAcked || state.countCompleteCopies() >= 2 || config.Has(noAuditOfRecentSegments)
 	isAuditFinished = isAuditFinished && (!current.isCatchingUp || config.Has(noCatchUpBeforeAudit))
 	change(isAuditFinished, "the audit of node %d finishes", func(node *evidenceNode) { node.isUnconfirmed, node.hasLostDisk = false, false })
@@ -104,6 +110,14 @@ func (config *evidenceConfig) reportsIntactDisk(node evidenceNode) bool {
 	return isConfirmed && !node.hasLostDisk && (!node.hasDamagedCopy || config.Has(noReportOfDamage))
 }
 
+func (state *evidenceState) hasCorruptCopy() bool {
+	return slices.ContainsFunc(state.nodes[:], func(node evidenceNode) bool { return node.isCorrupt })
+}
+
+func (state *evidenceState) hasIntactSurvivingCopy() bool {
+	return slices.ContainsFunc(state.nodes[1:], func(node evidenceNode) bool { return node.hasCopy && !node.isCorrupt })
+}
+
 // countCompleteCopies is the result of a scan, which can ask only the nodes that reply.
 func (state *evidenceState) countCompleteCopies() (copyCount int) {
 	for _, node := range state.nodes {
@@ -115,7 +129,7 @@ func (state *evidenceState) countCompleteCopies() (copyCount int) {
 }
 
 func (config *evidenceConfig) CheckState(state *evidenceState) string {
-	if state.isDeclared && !state.nodes[1].hasCopy && !state.nodes[2].hasCopy {
+	if state.isDeclared && !state.hasIntactSurvivingCopy() {
 		return "no copy remains after a declaration without the flag"
 	}
 	if state.isDeclared && state.nodes[0].hasRecord && !state.nodes[1].hasRecord && !state.nodes[2].hasRecord {

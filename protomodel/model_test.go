@@ -97,6 +97,7 @@ func TestScenarios(t *testing.T) {
 		{specification: "D-evidence:noReportOfDamage", expectedViolation: lostLastCopy},
 		{specification: "D-evidence:noAuditOfRecentSegments", expectedViolation: lostLastCopy},
 		{specification: "D-evidence:noCatchUpBeforeAudit", expectedViolation: "only the declared node has the record after a declaration without the flag"},
+		{specification: "D-evidence:noReadOfLastCopy", expectedViolation: lostLastCopy},
 		{specification: "D-evidence:noW5BaseBoot", expectedViolation: lostLastCopy},
 		{specification: "D-evidence:noW5PeerReply", expectedViolation: lostLastCopy},
 		{specification: "D-evidence:peersConfirmDisk", expectedViolation: lostLastCopy},

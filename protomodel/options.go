@@ -91,6 +91,7 @@ var (
 	noAuditOfRecentSegments = defineOption("noAuditOfRecentSegments")
 	noCatchUpBeforeAudit    = defineOption("noCatchUpBeforeAudit")
 	peersConfirmDisk        = defineOption("peersConfirmDisk")
+	noReadOfLastCopy        = defineOption("noReadOfLastCopy")
 	noW5BaseBoot            = defineOption("noW5BaseBoot")
 	noW5PeerReply           = defineOption("noW5PeerReply")
 

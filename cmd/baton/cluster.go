@@ -91,9 +91,9 @@ func runRemove(change *clusterChange) error {
 }
 
 func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
-	var acceptsDataLoss bool
+	var waivers []string
 	command := newChangeCommand(flags, "declare-lost", "Declare that stopped nodes and their data are permanently gone", func(change *clusterChange) error {
-		change.body.AcceptDataLoss = acceptsDataLoss
+		change.body.AcceptDataLoss = waivers
 		err := change.postAction("declare-lost")
 		if err != nil {
 			return err
@@ -105,7 +105,8 @@ func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
 		}
 		return change.waitUntil(changeProgress.isEmptied, "Other nodes hold all shards and segments.")
 	})
-	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "proceed without evidence that other sites have all acked data, which may lose some")
+	command.Flags().StringSliceVar(&waivers, "accept-data-loss", nil, "proceed despite these comma-separated `obstacles`, which a refusal names; each may lose acked data")
+	command.Example += "\n  baton cluster declare-lost ams --accept-data-loss unconfirmed:mil/1,unread"
 	return command
 }
 

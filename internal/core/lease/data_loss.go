@@ -122,6 +122,12 @@ func (s *Service) excludeLostEpochs() {
 	s.local.MinEpoch = max(s.local.MinEpoch+minEpochGap, protocol.Epoch(max(s.env.WallTime().UnixMilli(), 0)))
 }
 
+// ExcludeLostEpochs precedes a declaration that may lose records. The raised minimum spreads with that declaration.
+func (s *Service) ExcludeLostEpochs() {
+	s.excludeLostEpochs()
+	s.saveMap()
+}
+
 // GetMinEpoch returns the least epoch that this node promises for a record. It rises whenever records may have been lost.
 func (s *Service) GetMinEpoch() protocol.Epoch { return s.local.MinEpoch }
 

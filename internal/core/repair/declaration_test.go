@@ -17,11 +17,37 @@ import (
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
-func (c *testCluster) attemptDeclaration(node *world.Node) error {
+func (c *testCluster) attemptDeclaration(node *world.Node, waivers ...membership.Obstacle) error {
+	return c.declareNodesLost([]topology.NodeID{node.ID}, waivers)
+}
+
+func (c *testCluster) declareNodesLost(nodes []topology.NodeID, waivers membership.Waivers) error {
 	_, err := awaitResult(c, func(e *engine.Engine, done func(bool, error)) {
-		e.Membership.DeclareLost([]topology.NodeID{node.ID}, false, func(err error) { done(true, err) })
+		e.Membership.DeclareLost(nodes, waivers, func(err error) { done(true, err) })
 	})
 	return err
+}
+
+// overrideDeclaration waives every obstacle that a refusal names.
+func (c *testCluster) overrideDeclaration(nodes ...topology.NodeID) {
+	c.t.Helper()
+	var waivers membership.Waivers
+	for err := c.declareNodesLost(nodes, nil); err != nil; err = c.declareNodesLost(nodes, waivers) {
+		var refusal *membership.ObstacleError
+		require.ErrorAs(c.t, err, &refusal)
+		require.NotContains(c.t, waivers, refusal.Obstacles[0])
+		waivers = append(waivers, refusal.Obstacles...)
+	}
+}
+
+// awaitDeclaration repeats a declaration for as long as the HTTP API does.
+func (c *testCluster) awaitDeclaration(node *world.Node, waivers ...membership.Obstacle) error {
+	for deadline := c.Now() + 14*time.Second; ; c.RunFor(time.Second) {
+		err := c.attemptDeclaration(node, waivers...)
+		if err == nil || c.Now() >= deadline {
+			return err
+		}
+	}
 }
 
 func TestTwoRebootsShowALossOnlyForARolledBackDisk(t *testing.T) {
@@ -196,7 +222,7 @@ func TestSecondDeclarationNeedsNoFlagOnceNothingDependsOnItsNode(t *testing.T) {
 	c.blockRepair()
 	first.Crash()
 	c.RunFor(5 * time.Second)
-	require.NoError(t, c.attemptDeclaration(first))
+	require.NoError(t, c.awaitDeclaration(first))
 	c.RunFor(time.Minute)
 	second.Crash()
 	c.RunFor(time.Minute)
@@ -218,20 +244,15 @@ func TestDeclarationNamesAnUnrecoverableStreamUntilItsDeletion(t *testing.T) {
 	c.Nodes[1].Crash()
 	c.setDisksFull(false)
 	c.RunFor(5 * time.Second)
-	declareLost := func(node *world.Node) {
-		c.runOperation(func(e *engine.Engine, done func(error)) {
-			e.Membership.DeclareLost([]topology.NodeID{node.ID}, true, done)
-		})
-	}
 	getUnrecoverableStream := func() string {
 		progress, err := awaitResult(c, func(e *engine.Engine, done func(membership.Progress, error)) { e.Membership.GetProgress(done) })
 		require.NoError(t, err)
 		return progress.Nodes[0].UnrecoverableStream
 	}
-	declareLost(c.Nodes[0])
+	c.overrideDeclaration(c.Nodes[0].ID)
 	c.RunFor(time.Minute)
 	require.Empty(t, getUnrecoverableStream(), "the other replica may return")
-	declareLost(c.Nodes[1])
+	c.overrideDeclaration(c.Nodes[1].ID)
 	c.RunFor(time.Minute)
 	require.Equal(t, stream, getUnrecoverableStream())
 	c.deleteStream()
@@ -278,7 +299,7 @@ func TestSegmentThatTheArchiveDoesNotReturnIsNamedAndSalvaged(t *testing.T) {
 			sealed, lostNodes := c.stopArchivedReplicas()
 			injectFault(c.store, getKey(sealed))
 			c.RunFor(5 * time.Second)
-			c.runOperation(func(e *engine.Engine, done func(error)) { e.Membership.DeclareLost(lostNodes, true, done) })
+			c.overrideDeclaration(lostNodes...)
 			c.waitUntil(func() bool { return c.findUnrecoverableStream() == stream })
 
 			holder := c.GetNode(lostNodes[0])
@@ -298,7 +319,7 @@ func TestSegmentThatTheArchiveReturnsIsNotNamed(t *testing.T) {
 	c := newCluster(t, withArchive(false))
 	_, lostNodes := c.stopArchivedReplicas()
 	c.RunFor(5 * time.Second)
-	c.runOperation(func(e *engine.Engine, done func(error)) { e.Membership.DeclareLost(lostNodes, true, done) })
+	c.overrideDeclaration(lostNodes...)
 	c.waitUntil(func() bool {
 		require.Empty(t, c.findUnrecoverableStream())
 		return !slices.ContainsFunc(c.getRunningNode().Env.Topology.Map().Nodes, topology.Node.IsUnrepaired)

@@ -14,16 +14,20 @@ type EraseCheck struct {
 	// LastCopyCount is a lower bound of the segments that no other node has complete. LastCopyStream has one of them.
 	LastCopyCount  int64
 	LastCopyStream string
+	// UnreadCopyCount counts the copies that would become the last, and have not been read from their devices. It
+	// omits UncheckedShardCount shards. Both hold only for Service.CheckLoss.
+	UnreadCopyCount     int64
+	UncheckedShardCount int
 }
 
-func (b *backlogCounter) checkErase(nodes []topology.NodeID, done func(EraseCheck)) {
+func (b *backlogCounter) checkErase(nodes []topology.NodeID, checksLastCopies bool, done func(EraseCheck)) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return b.getNode(node).State == topology.NodeRemoved })
 	if len(nodes) == 0 {
 		b.env.Post(func() { done(EraseCheck{}) })
 		return
 	}
 	reachable := b.listReachableNodes()
-	b.collectBacklogs(reachable, nodes, func(total clusterBacklog) {
+	b.pollBacklogs(reachable, &backlogRequest{SelectedNodes: nodes, ChecksLastCopies: checksLastCopies}, func(total clusterBacklog) {
 		var reasons []string
 		addReason := func(applies bool, format string, arguments ...any) {
 			if applies {
@@ -46,7 +50,7 @@ func (b *backlogCounter) checkErase(nodes []topology.NodeID, done func(EraseChec
 		}
 		shardCount := b.countDependentShards(nodes, total.replies)
 		addReason(shardCount > 0, "%d shards with lease registers on %v are moving, or lack a majority of other acceptors that vote", shardCount, nodes)
-		done(EraseCheck{reasons, found.LastCopies, found.LastCopyStream})
+		done(EraseCheck{reasons, found.LastCopies, found.LastCopyStream, found.UnreadCopies, total.uncheckedShardCount})
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/env"
@@ -25,7 +26,7 @@ func withoutScrubber() func(*testCluster) {
 // publishTwoCopies seals a segment that only the first two nodes have, and blocks its repair.
 func (c *testCluster) publishTwoCopies() record.Descriptor {
 	c.filterPackets(world.Drop, func(packet world.Packet) bool {
-		return hasType(packet, "*repair.transferRequest") || hasType(packet, "*read.fetchRequest") ||
+		return repair.IsCopyRequest(packet.Message) || hasType(packet, "*read.fetchRequest") ||
 			hasType(packet, "*segment.Append") && packet.To != c.Nodes[0].ID && packet.To != c.Nodes[1].ID
 	})
 	sealed := c.publishSegments(1)
@@ -52,7 +53,7 @@ func (c *testCluster) requireLastingRefusal(commanded, lost *world.Node, expecte
 		c.RunFor(3 * time.Second)
 		var refusal error
 		commanded.Run(func() {
-			c.engines[commanded].Membership.DeclareLost([]topology.NodeID{lost.ID}, false, func(err error) { refusal = err })
+			c.engines[commanded].Membership.DeclareLost([]topology.NodeID{lost.ID}, nil, func(err error) { refusal = err })
 		})
 		c.RunUntil(time.Minute, func() bool { return refusal != nil })
 		require.ErrorContains(c.t, refusal, expected)
@@ -71,7 +72,7 @@ func TestKnownCorruptionMakesADeclarationNeedTheFlag(t *testing.T) {
 	c.RunFor(3 * time.Minute)
 	c.Nodes[1].Crash()
 	c.RunFor(3 * time.Second)
-	require.NoError(t, c.attemptDeclaration(c.Nodes[1]))
+	require.NoError(t, c.awaitDeclaration(c.Nodes[1]))
 	c.requireReadable(0)
 }
 
@@ -138,7 +139,7 @@ func TestReportsSufficeWhileCanEraseRefuses(t *testing.T) {
 	c.Nodes[1].Start()
 	c.RunFor(time.Minute)
 	c.requireEraseRefused(c.Nodes[0], "lack another copy too")
-	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+	require.NoError(t, c.awaitDeclaration(c.Nodes[0]))
 }
 
 func TestLossThatOnlyAScanFoundMakesADeclarationNeedTheFlag(t *testing.T) {
@@ -235,4 +236,39 @@ func TestEarlierDiskWithItsOwnWitnessIsAudited(t *testing.T) {
 	c.Nodes[2].Start()
 	c.RunFor(3 * time.Minute)
 	require.Equal(t, 3, c.countStoredCopies())
+}
+
+func TestDeclarationReadsTheCopyThatWouldBecomeTheLast(t *testing.T) {
+	for name, isCorrupt := range map[string]bool{"intact": false, "corrupt": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, withoutScrubber())
+			sealed := c.publishTwoCopies()
+			require.True(t, !isCorrupt || c.Nodes[0].Disk.CorruptChunk(getKey(sealed), chunkBytes))
+			c.Nodes[1].Crash()
+			c.RunFor(3 * time.Second)
+			if !isCorrupt {
+				require.NoError(t, c.awaitDeclaration(c.Nodes[1]))
+				return
+			}
+			require.ErrorContains(t, c.awaitDeclaration(c.Nodes[1]), "[obstacle damaged:a/1]")
+			waivers := []membership.Obstacle{{Kind: membership.ObstacleDamaged, Subject: "a"}, {Kind: membership.ObstacleLastCopies, Subject: "0"}}
+			require.ErrorContains(t, c.awaitDeclaration(c.Nodes[1], waivers...), `see stream "news" [obstacle last-copies:1]`)
+			waivers[1].Subject = "1"
+			require.NoError(t, c.awaitDeclaration(c.Nodes[1], waivers...))
+		})
+	}
+}
+
+func TestDeclarationReadsTheCopiesOfABlockedOpenSegment(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(3, 1, 2), withoutScrubber())
+	c.Nodes[2].KillProcess()
+	c.RunFor(5 * time.Second)
+	c.openSegment(record.SessionAttributes{})
+	require.True(t, c.Nodes[1].Disk.CorruptChunk(getKey(*c.readRecord().Open), 0))
+	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*segment.Fence") })
+	c.Nodes[0].Crash()
+	c.Nodes[2].Start()
+	c.RunFor(5 * time.Second)
+	require.ErrorContains(t, c.awaitDeclaration(c.Nodes[0], membership.Obstacle{Kind: membership.ObstacleUnconfirmed}), "[obstacle damaged:b/1]")
+	require.NotNil(t, c.readRecord().Open)
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
@@ -14,3 +15,8 @@ func (s *Service) QueueCollection(key record.SegmentKey) { s.collector.queueColl
 func (s *Service) CountTasks() int { return s.coordinator.tasks.Len() }
 
 const MaxWaitingJobs = maxWaitingJobs
+
+func IsCopyRequest(message env.Message) bool {
+	request, isTransfer := message.(*transferRequest)
+	return isTransfer && !request.IsCheck
+}

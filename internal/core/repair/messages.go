@@ -83,6 +83,8 @@ type transferRequest struct {
 	ArchiveID uint64 `cbor:"5,keyasint,omitempty"`
 	// SalvageSources are lost replicas of Segment, which the receiver reads after all other sources.
 	SalvageSources []topology.NodeID `cbor:"10,keyasint,omitempty"`
+	// IsCheck asks only for a read of the receiver's copy, of a segment that may be open. Release 4 also completes that copy.
+	IsCheck bool `cbor:"30,keyasint,omitempty"`
 }
 
 type transferStatus uint8
@@ -136,6 +138,8 @@ type backlogRequest struct {
 	SelectedNodes []topology.NodeID `cbor:"2,keyasint,omitempty"`
 	// FaultDigest, if not 0, is the sender's Service.faultDigest, and stands for the faults of all other nodes.
 	FaultDigest uint64 `cbor:"3,keyasint,omitempty"`
+	// ChecksLastCopies has the copies read that would become the last without SelectedNodes.
+	ChecksLastCopies bool `cbor:"30,keyasint,omitempty"`
 }
 
 type nodeFault struct {
@@ -164,6 +168,8 @@ type shardBacklog struct {
 	Index int `cbor:"4,keyasint,omitempty"`
 	// IsComplete reports a scan that accounts for the request's Faults, and for all that the sender knows.
 	IsComplete bool `cbor:"5,keyasint,omitempty"`
+	// IsChecked reports that the reply's Selected.UnreadCopies covers the shard. Release 4 never sets it.
+	IsChecked bool `cbor:"40,keyasint,omitempty"`
 }
 
 func newRoute(kind env.Kind) env.Route {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -87,7 +86,7 @@ func TestAuditDoesNotConfirmADiskBeforeItsRegistersHaveCaughtUp(t *testing.T) {
 	c.RunFor(time.Minute)
 	holder.Crash()
 	c.RunFor(5 * time.Second)
-	require.NoError(t, c.attemptDeclaration(holder))
+	require.NoError(t, c.awaitDeclaration(holder))
 	require.Equal(t, current, issueKey())
 }
 
@@ -127,7 +126,7 @@ func TestAuditConfirmsTheDisksAfterAPowerLoss(t *testing.T) {
 	c.Nodes[1].KillProcess()
 	c.Nodes[1].Start()
 	c.RunFor(5 * time.Second)
-	require.NoError(t, c.attemptDeclaration(c.Nodes[0]))
+	require.NoError(t, c.awaitDeclaration(c.Nodes[0]))
 }
 
 func TestFlagRecoversFromAPowerLossThatDestroyedASite(t *testing.T) {
@@ -141,9 +140,7 @@ func TestFlagRecoversFromAPowerLossThatDestroyedASite(t *testing.T) {
 	c.Nodes[2].Start()
 	c.RunFor(30 * time.Second)
 	require.ErrorContains(t, c.attemptDeclaration(c.Nodes[0]), "[b/1 c/1] may have lost data: they rebooted")
-	c.runOperation(func(e *engine.Engine, done func(error)) {
-		e.Membership.DeclareLost([]topology.NodeID{c.Nodes[0].ID}, true, done)
-	})
+	c.overrideDeclaration(c.Nodes[0].ID)
 	c.RunFor(30 * time.Second)
 	c.requireReadable(0)
 }

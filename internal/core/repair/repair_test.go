@@ -164,7 +164,7 @@ func TestLostNodeIsReplacedOrDropped(t *testing.T) {
 			c.Nodes[0].Crash()
 			c.RunFor(time.Minute)
 			c.runOperation(func(e *engine.Engine, done func(error)) {
-				e.Membership.DeclareLost([]topology.NodeID{"a/1"}, false, done)
+				e.Membership.DeclareLost([]topology.NodeID{"a/1"}, nil, done)
 			})
 			c.waitForCopies(siteCount - 1)
 		})

@@ -20,6 +20,7 @@ type replicaServer struct {
 	lookups workQueue[*auditRequest]
 	// No key is in both copies and collector.collecting.
 	copies, uploads transferSet
+	checks          transferSet
 	throttle        throttle
 }
 
@@ -75,6 +76,8 @@ func (r *replicaServer) serveTransfer(_ env.Sender, request *transferRequest, re
 	switch {
 	case r.node.Chunks.GetHealth().IsStalled:
 		respond(&transferReply{transferFailed})
+	case request.IsCheck:
+		r.checks.joinTransfer(key, priority, 1, respond, func(done func(error)) { r.checkCopy(key, request.Segment, done) })
 	case request.IsUpload && r.policy.getPolicy().HasArchive && request.ArchiveID == r.policy.archiveID:
 		r.uploads.joinTransfer(key, priority, 1, respond, func(done func(error)) { r.archiver.uploadSegment(request.Stream, request.Segment, done) })
 	case !request.IsUpload && priority > priorityOneRegion && r.node.Replica.GetRenewalAge(key) < pollInterval && !r.copies.hasJob(key):

@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/membership"
-	"github.com/covey-live/baton/internal/core/cluster/topology"
-	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/internal/testkit/testenv"
@@ -18,9 +16,7 @@ import (
 // forceDeclaration also unblocks repair, and returns the count of the salvage requests that are sent from then on.
 func (c *testCluster) forceDeclaration(lost *world.Node) (requestCount *int) {
 	c.RunFor(3 * time.Second)
-	c.runOperation(func(e *engine.Engine, done func(error)) {
-		e.Membership.DeclareLost([]topology.NodeID{lost.ID}, true, done)
-	})
+	c.overrideDeclaration(lost.ID)
 	requestCount = new(0)
 	c.filterPackets(world.Drop, func(packet world.Packet) bool { // This is the rule of package transport.
 		isSalvage := packet.Message.Route().IsSalvage

@@ -41,6 +41,8 @@ type shardScan struct {
 	// byNode has entries only for the nodes in conditions.
 	byNode   map[topology.NodeID]nodeBacklog
 	rescanAt time.Duration
+	// dependentSegments has at most maxDependentSegments entries.
+	dependentSegments []dependentSegment
 }
 
 func (c *coordinator) startScan(shardIndex int) {
@@ -160,6 +162,7 @@ func (scan *shardScan) scanRecord(stored lease.StoredRegister, registers []lease
 		for _, replica := range latest.Open.Replicas {
 			scan.countOnNode(replica.Node, nodeBacklog{OpenSegments: 1, ExampleStream: stream})
 		}
+		scan.recordOpenDependency(stream, *latest.Open)
 	}
 	scan.delegateStream(report)
 	// No replica tracks the lease of such a segment, and an outage of any one of them would block it.
@@ -206,6 +209,7 @@ func (scan *shardScan) countSegment(audited auditedSegment, needsTask bool) {
 	if len(undamaged) == 1 && !audited.Archived {
 		scan.countOnNode(undamaged[0].Node, nodeBacklog{LastCopies: 1, LastCopyStream: audited.stream})
 	}
+	scan.recordSealedDependency(audited)
 	if scan.isUnrecoverable(audited) {
 		scan.backlog.addMultiple(Backlog{UnrecoverableSegments: 1, UnrecoverableStream: audited.stream, UnrecoverableEnd: audited.End}, 1)
 	}

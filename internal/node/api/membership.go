@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
@@ -37,8 +38,19 @@ type MembershipChange struct {
 	Nodes []NewNode `json:"nodes,omitempty"`
 	// Targets names the nodes or sites of every other action.
 	Targets []string `json:"targets,omitempty"`
-	// AcceptDataLoss lets "declare-lost" proceed without evidence that other sites have all acked data.
-	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+	// AcceptDataLoss names the obstacles despite which "declare-lost" proceeds.
+	AcceptDataLoss ObstacleNames `json:"accept_data_loss,omitempty"`
+}
+
+// ObstacleNames has the text forms of membership.Obstacle values.
+type ObstacleNames []string
+
+// UnmarshalJSON takes false for an empty list.
+func (n *ObstacleNames) UnmarshalJSON(data []byte) error {
+	if string(data) != "false" && json.Unmarshal(data, (*[]string)(n)) != nil {
+		return errors.New(`accept_data_loss must list the obstacles that a refusal names, such as ["unconfirmed:ams/1"]`)
+	}
+	return nil
 }
 
 // namesNode reports whether Targets has id itself, and not only its site.
@@ -93,7 +105,7 @@ func (s *Server) handleMembershipChange(w http.ResponseWriter, r *http.Request) 
 		writeError(w, explainChangeError(err))
 		return
 	}
-	s.Logger.Info("membership change recorded", "action", action, "targets", change.Targets, "nodes", change.Nodes, "client_address", r.RemoteAddr)
+	s.Logger.Info("membership change recorded", "action", action, "targets", change.Targets, "nodes", change.Nodes, "accept_data_loss", change.AcceptDataLoss, "client_address", r.RemoteAddr)
 	writeJSON(w, status)
 }
 
@@ -118,10 +130,15 @@ func (s *Server) startChange(action string, change MembershipChange, done func(e
 	case "remove":
 		start = service.RemoveNodes
 	case "declare-lost":
+		waivers, err := membership.ParseWaivers(change.AcceptDataLoss, s.Engine.Env.Topology.Map())
+		if err != nil {
+			done(protocol.Errorf(protocol.CodeBadRequest, "accept_data_loss: %v", err))
+			return
+		}
 		start = func(nodes []topology.NodeID, done func(error)) {
 			service.ListReplacements(slices.DeleteFunc(slices.Clone(nodes), change.namesNode), func(replacements []topology.NodeID) {
 				isReplacement := func(id topology.NodeID) bool { return slices.Contains(replacements, id) }
-				s.declareLost(slices.DeleteFunc(nodes, isReplacement), change.AcceptDataLoss, s.Engine.Env.Now()+evidenceTimeout, done)
+				s.declareLost(slices.DeleteFunc(nodes, isReplacement), waivers, s.Engine.Env.Now()+evidenceTimeout, done)
 			})
 		}
 	default:
@@ -137,13 +154,13 @@ func (s *Server) startChange(action string, change MembershipChange, done func(e
 }
 
 // declareLost repeats a declaration that lacks evidence until deadline. It runs in an event.
-func (s *Server) declareLost(nodes []topology.NodeID, acceptsDataLoss bool, deadline time.Duration, done func(error)) {
-	s.Engine.Membership.DeclareLost(nodes, acceptsDataLoss, func(err error) {
-		if !errors.Is(err, membership.ErrMissingEvidence) || s.Engine.Env.Now() >= deadline {
+func (s *Server) declareLost(nodes []topology.NodeID, waivers membership.Waivers, deadline time.Duration, done func(error)) {
+	s.Engine.Membership.DeclareLost(nodes, waivers, func(err error) {
+		if _, hasObstacles := errors.AsType[*membership.ObstacleError](err); !hasObstacles || s.Engine.Env.Now() >= deadline {
 			done(err)
 			return
 		}
-		s.Engine.Env.AfterFunc(evidenceRetryDelay, func() { s.declareLost(nodes, acceptsDataLoss, deadline, done) })
+		s.Engine.Env.AfterFunc(evidenceRetryDelay, func() { s.declareLost(nodes, waivers, deadline, done) })
 	})
 }
 

@@ -112,7 +112,7 @@ func TestBlockedSegmentRecoversWhenTheNodeIsDeclaredLost(t *testing.T) {
 	runScript(t, 5, blockedSegment+`
 		destroy a
 		declare-lost a via=e => conflict # The disk of b may be a snapshot.
-		declare-lost a via=e accept_data_loss=true
+		declare-lost a via=e accept_data_loss=unconfirmed,unread
 		connect d => resumed=100
 		read e => [0, 100)
 	`)
@@ -135,7 +135,7 @@ func TestBlockedGroupRecoversWhenTheNodeReturns(t *testing.T) {
 func TestBlockedGroupRecoversWhenTheNodeIsDeclaredLost(t *testing.T) {
 	runScript(t, 3, blockedGroup+`
 		declare-lost a via=c => conflict # The disk of b may be a snapshot.
-		declare-lost a via=c accept_data_loss=true
+		declare-lost a via=c accept_data_loss=unconfirmed,unread
 		connect c => resumed=100
 		append c => acked=200
 		restart a # A lost node never rejoins.

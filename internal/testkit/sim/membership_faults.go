@@ -2,9 +2,9 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/membership"
@@ -73,20 +73,27 @@ func (f *injector) loseNodes(preferred *world.Node) {
 		f.retireNode(node)
 		f.scheduleReversal(func() {
 			var refusedAt time.Duration
-			acceptsDataLoss := false
+			var waivers membership.Waivers
 			f.repeatCommand(
 				func(current *topology.Map) bool { return current.IsLost(node.ID) },
 				func(service *membership.Service) {
-					service.DeclareLost([]topology.NodeID{node.ID}, acceptsDataLoss, func(err error) {
+					service.DeclareLost([]topology.NodeID{node.ID}, waivers, func(err error) {
 						f.traceResult(err)
-						if f.isStopped && err != nil && strings.Contains(err.Error(), "--accept-data-loss") {
+						if refusal, hasObstacles := errors.AsType[*membership.ObstacleError](err); f.isStopped && hasObstacles {
 							refusedAt = cmp.Or(refusedAt, f.Now())
-							acceptsDataLoss = acceptsDataLoss || f.Now() >= refusedAt+overrideDelay && f.admitOverride(node)
+							if f.Now() >= refusedAt+overrideDelay && f.admitOverride(node) {
+								waivers = append(waivers, slices.DeleteFunc(refusal.Obstacles, isKnownLoss)...)
+							}
 						}
 					})
 				})
 		})
 	}
+}
+
+// isKnownLoss holds for the obstacles that no fault within one site may cause, and that the operator never waives.
+func isKnownLoss(obstacle membership.Obstacle) bool {
+	return obstacle.Kind == membership.ObstacleLastCopies || obstacle.Kind == membership.ObstacleSites
 }
 
 // admitOverride reports whether the operator may override the refused declaration of lost. That takes a fault in

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -44,9 +45,10 @@ func (s *scriptStep) removeNodes() string {
 }
 
 func (s *scriptStep) declareLost() string {
-	acceptsDataLoss := must(strconv.ParseBool(s.takeOption("accept_data_loss", "false")))
+	names := strings.FieldsFunc(s.takeOption("accept_data_loss", ""), func(character rune) bool { return character == ',' })
+	waivers := must(membership.ParseWaivers(names, s.oracle.GetLatestMap()))
 	return s.changeMembership(func(service *membership.Service, done func(error)) {
-		service.DeclareLost(parseNodeIDs(s.arguments), acceptsDataLoss, done)
+		service.DeclareLost(parseNodeIDs(s.arguments), waivers, done)
 	})
 }
 

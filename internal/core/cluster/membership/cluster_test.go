@@ -55,7 +55,7 @@ func (fakeRepair) RefreshDiskState() {}
 
 func (fakeRepair) DescribeDisk() repair.DiskReport { return repair.DiskReport{IsConfirmed: true} }
 
-func (r fakeRepair) CheckErase(_ []topology.NodeID, done func(repair.EraseCheck)) {
+func (r fakeRepair) CheckLoss(_ []topology.NodeID, done func(repair.EraseCheck)) {
 	if r.cluster.isErasable && !slices.ContainsFunc(r.node.Env.Topology.Map().Nodes, topology.Node.IsUnrepaired) {
 		done(repair.EraseCheck{})
 		return
@@ -126,8 +126,10 @@ func (c *testCluster) changeNodes(via topology.NodeID, change func(testNode, []t
 	return c.runOperation(via, func(n testNode, done func(error)) { change(n, listIDs(sites), done) })
 }
 
-func (c *testCluster) declareLost(via topology.NodeID, sites string, acceptsDataLoss bool) error {
-	return c.runOperation(via, func(n testNode, done func(error)) { n.DeclareLost(listIDs(sites), acceptsDataLoss, done) })
+func (c *testCluster) declareLost(via topology.NodeID, sites string, obstacles ...string) error {
+	waivers, err := membership.ParseWaivers(obstacles, c.getMap(via))
+	require.NoError(c.t, err)
+	return c.runOperation(via, func(n testNode, done func(error)) { n.DeclareLost(listIDs(sites), waivers, done) })
 }
 
 func (c *testCluster) getProgress(via topology.NodeID) (result membership.Progress) {

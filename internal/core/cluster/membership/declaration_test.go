@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/cluster/membership"
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+	"github.com/covey-live/baton/protocol"
 )
 
 func (c *testCluster) crashNodes(sites string) {
@@ -33,7 +36,7 @@ func TestConcurrentDeclarationsDoNotBothTakeEffect(t *testing.T) {
 		results := map[topology.NodeID]error{}
 		for index, target := range listIDs("de") {
 			c.Nodes[index].Run(func() {
-				c.nodes[c.Nodes[index].ID].DeclareLost([]topology.NodeID{target}, false, func(err error) { results[target] = err })
+				c.nodes[c.Nodes[index].ID].DeclareLost([]topology.NodeID{target}, nil, func(err error) { results[target] = err })
 			})
 			c.RunFor(time.Duration(seed) * 10 * time.Millisecond)
 		}
@@ -52,13 +55,13 @@ func TestDeclarationThatOnlyItsCoordinatorAppliedStillCounts(t *testing.T) {
 	c.isErasable = true
 	c.crashNodes("de")
 	c.GetNode("a/1").Env.Topology.OnChange(func(*topology.Map) { c.Network.Isolate("a/1") })
-	require.NoError(t, c.declareLost("a/1", "e", false))
+	require.NoError(t, c.declareLost("a/1", "e"))
 	c.GetNode("b/1").Restart()
 	c.GetNode("c/1").Restart()
 	c.startNodes("e")
-	require.ErrorContains(t, c.declareLost("b/1", "d", false), "another command may be declaring [e/1]")
-	require.ErrorContains(t, c.declareLost("b/1", "a", false), "--accept-data-loss")
-	require.NoError(t, c.declareLost("b/1", "a", true))
+	require.ErrorContains(t, c.declareLost("b/1", "d"), "another command may be declaring [e/1]")
+	require.ErrorContains(t, c.declareLost("b/1", "a", "sites:a+d"), "[obstacle sites:a+e]")
+	require.NoError(t, c.declareLost("b/1", "a", "sites:a+e"))
 }
 
 func TestDeclarationThatHasSpreadSurvivesACrashOfItsCoordinator(t *testing.T) {
@@ -69,7 +72,7 @@ func TestDeclarationThatHasSpreadSurvivesACrashOfItsCoordinator(t *testing.T) {
 	c.crashNodes("de")
 	coordinator := c.GetNode("a/1")
 	coordinator.Disk.RegisterSyncLatency = 100 * time.Millisecond
-	coordinator.Run(func() { c.nodes["a/1"].DeclareLost(listIDs("e"), false, func(error) {}) })
+	coordinator.Run(func() { c.nodes["a/1"].DeclareLost(listIDs("e"), nil, func(error) {}) })
 	c.waitUntil(func() bool { return c.getMap("b/1").IsLost("e/1") })
 	coordinator.Restart()
 	require.True(t, c.getMap("a/1").IsLost("e/1"), "it would report a refusal, after which a conflicting declaration passes")
@@ -80,7 +83,7 @@ func TestNodeThatAnotherReachesIsNotDeclaredLost(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.Network.Block("a/1", "c/1")
 	c.RunFor(5 * time.Second)
-	require.ErrorContains(t, c.declareLost("a/1", "c", true), "is running")
+	require.ErrorContains(t, c.declareLost("a/1", "c"), "is running")
 }
 
 func TestDeclarationNeedsTheFlagWhileAnotherNodeIsEmpty(t *testing.T) {
@@ -93,9 +96,10 @@ func TestDeclarationNeedsTheFlagWhileAnotherNodeIsEmpty(t *testing.T) {
 			c.GetNode("a/1").CanBootstrap = hasBootstrapFile
 			c.startNodes("a")
 			for _, via := range listIDs("ac") {
-				require.ErrorContains(t, c.declareLost(via, "b", false), "[a/1] may have lost data")
+				require.ErrorContains(t, c.declareLost(via, "b"), "[a/1] may have lost data")
 			}
-			require.NoError(t, c.declareLost("c/1", "b", true))
+			require.ErrorContains(t, c.declareLost("c/1", "b", "unconfirmed", "unread", "unrestored:c/1"), "[obstacle unrestored:a/1]")
+			require.NoError(t, c.declareLost("c/1", "b", "unrestored:a"))
 			c.waitUntil(func() bool { return c.isCaughtUp("a/1") })
 		})
 	}
@@ -110,7 +114,7 @@ func TestDeclarationNeedsTheFlagUntilAReplacedDiskHasItsSegments(t *testing.T) {
 	c.waitUntil(func() bool { return c.isCaughtUp("a/1") })
 	c.crashNodes("b")
 	c.GetNode("a/1").Restart()
-	require.ErrorContains(t, c.declareLost("c/1", "b", false), "[a/1] may have lost data")
+	require.ErrorContains(t, c.declareLost("c/1", "b"), "[a/1] may have lost data")
 }
 
 func TestLossIsIncompleteUntilItsSegmentsAreRepaired(t *testing.T) {
@@ -119,13 +123,13 @@ func TestLossIsIncompleteUntilItsSegmentsAreRepaired(t *testing.T) {
 	sealed := record.Descriptor{ID: record.SegmentID{Epoch: 1}, End: 100, Replicas: []record.Replica{{Node: "e/1"}, {Node: "f/1"}}}
 	c.acceptRecord(record.Record{Revision: record.Revision{Epoch: 1, Version: 1}, SealedEnd: 100, Sealed: []record.Descriptor{sealed}})
 	c.crashNodes("f")
-	require.NoError(t, c.declareLost("a/1", "f", false))
+	require.NoError(t, c.declareLost("a/1", "f"))
 	requireIncomplete := func() {
 		c.RunFor(15 * time.Second)
 		node := c.getProgress("b/1").Nodes[5]
 		require.Equal(t, []int{0, 1}, []int{node.ShardCount, node.SegmentCount})
 		c.crashNodes("e")
-		require.ErrorContains(t, c.declareLost("a/1", "e", false), "not repaired")
+		require.ErrorContains(t, c.declareLost("a/1", "e"), "not repaired")
 		c.startNodes("e")
 	}
 	requireIncomplete()
@@ -137,7 +141,7 @@ func TestLossIsIncompleteUntilItsSegmentsAreRepaired(t *testing.T) {
 	c.backlog.UnderReplicatedSegments = 0
 	c.waitUntil(func() bool { return c.getMap("a/1").Nodes[5].IsRepaired })
 	c.crashNodes("e")
-	require.NoError(t, c.declareLost("a/1", "e", false))
+	require.NoError(t, c.declareLost("a/1", "e"))
 }
 
 func TestRemovedNodeDeclaresNothing(t *testing.T) {
@@ -152,7 +156,7 @@ func TestRemovedNodeDeclaresNothing(t *testing.T) {
 	require.NoError(t, c.changeNodes("b/1", testNode.RemoveNodes, "a"))
 	c.waitUntil(func() bool { return c.getMap("b/1").IsLost("a/1") })
 	c.RunFor(5 * time.Second)
-	require.ErrorContains(t, c.declareLost("a/1", "e", false), "reply from a majority")
+	require.ErrorContains(t, c.declareLost("a/1", "e"), "reply from a majority")
 
 	c.GetNode("a/1").Run(func() { c.nodes["a/1"].lease.DeclareLost(listIDs("e")) }) // An earlier release stored it.
 	added := c.createNodes("f")
@@ -165,4 +169,52 @@ func TestRemovedNodeDeclaresNothing(t *testing.T) {
 	require.NoError(t, c.addNodes("b/1", added))
 	c.waitUntilBalanced("b/1")
 	require.False(t, c.getMap("f/1").IsLost("e/1"))
+}
+
+func TestEmptyNodeVotesOnlyIfItsLossIsNamed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	c.isErasable = true
+	c.crashNodes("ab")
+	c.GetNode("a/1").Disk.Wipe()
+	c.startNodes("a")
+	require.NoError(t, c.declareLost("c/1", "b", "unconfirmed", "unrestored:c"))
+	require.False(t, c.RunUntil(time.Minute, func() bool { return c.isCaughtUp("a/1") }))
+	require.NoError(t, c.declareLost("c/1", "b", "unrestored:a/1"))
+	c.waitUntil(func() bool { return c.isCaughtUp("a/1") })
+}
+
+func TestRefusalListsEveryObstacleThatIsNotWaived(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 7)
+	c.crashNodes("efg")
+	c.GetNode("e/1").Disk.Wipe()
+	c.startNodes("e")
+	for _, test := range []struct{ waived, expected []string }{
+		{nil, []string{"sites:f+g", "unrestored:e/1"}},
+		{[]string{"sites:e+f", "unrestored:e", "unconfirmed"}, []string{"sites:f+g"}},
+		{[]string{"sites:e+f+g", "unrestored:d/1", "damaged:e/1"}, []string{"unrestored:e/1"}},
+	} {
+		var refusal *membership.ObstacleError
+		require.ErrorAs(t, c.declareLost("a/1", "fg", test.waived...), &refusal)
+		require.Equal(t, fmt.Sprint(test.expected), fmt.Sprint(refusal.Obstacles))
+	}
+	require.NoError(t, c.declareLost("a/1", "fg", "sites:f+g", "unrestored:e/1"))
+}
+
+func TestMalformedWaiversAreRefused(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{"", "true", "all", "damaged", "unrestored", "unconfirmed:", "unconfirmed:z/1", "sites:a+z", "last-copies", "last-copies:-1", "unread:a"} {
+		_, err := membership.ParseWaivers([]string{"unread", text}, world.NewMap(3, 1, 1))
+		require.ErrorContains(t, err, fmt.Sprintf("obstacle %q", text))
+	}
+}
+
+func TestNodeThatMissedItsDeclarationRefersToAnotherNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 5)
+	c.Network.Isolate("a/1")
+	c.RunFor(5 * time.Second)
+	require.NoError(t, c.declareLost("b/1", "a"))
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(c.declareLost("a/1", "a")))
 }

@@ -126,18 +126,18 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	require.ErrorContains(t, c.changeNodes("a/1", testNode.RemoveNodes, "b"), "must be draining")
 	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{{ID: "b/1", Site: "b", Region: "other"}}), "already a member")
 	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{{ID: "b/2", Site: "b", Region: "other"}}), "both region")
-	require.ErrorContains(t, c.declareLost("a/1", "b", true), "is running")
+	require.ErrorContains(t, c.declareLost("a/1", "b"), "is running")
 	for _, id := range listIDs("cde") {
 		c.GetNode(id).Crash()
 	}
 	c.RunFor(20 * time.Second)
-	require.ErrorContains(t, c.declareLost("a/1", "cde", true), "never have a majority")
-	require.ErrorContains(t, c.declareLost("a/1", "e", true), "reply from a majority")
+	require.ErrorContains(t, c.declareLost("a/1", "cde", "sites:c+d+e"), "never have a majority")
+	require.ErrorContains(t, c.declareLost("a/1", "e", "unreachable:d"), "reply from a majority")
 	c.startNodes("c")
-	require.ErrorContains(t, c.declareLost("a/1", "e", false), "[d/1] did not report")
-	require.NoError(t, c.declareLost("a/1", "e", true))
-	require.ErrorContains(t, c.declareLost("a/1", "d", false), "--accept-data-loss")
-	require.NoError(t, c.declareLost("a/1", "d", true))
+	require.ErrorContains(t, c.declareLost("a/1", "e"), "[d/1] did not report")
+	require.NoError(t, c.declareLost("a/1", "e", "unreachable:d"))
+	require.ErrorContains(t, c.declareLost("a/1", "d"), "--accept-data-loss")
+	require.NoError(t, c.declareLost("a/1", "d", "unrepaired:e"))
 	c.waitUntilBalanced("a/1")
 	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{c.GetNode("e/1").Node}), "new name")
 	require.ErrorContains(t, c.changeNodes("a/1", testNode.UndrainNodes, "e"), "new name")
@@ -156,7 +156,7 @@ func TestDeclaringLostUnblocksEveryGroup(t *testing.T) {
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(c.addNodes("a/1", replacement)))
 
 	c.GetNode("a/1").Env.Topology.OnChange(func(*topology.Map) { c.Network.Isolate("a/1") })
-	require.NoError(t, c.declareLost("a/1", "c", false))
+	require.NoError(t, c.declareLost("a/1", "c"))
 	c.GetNode("a/1").Restart()
 	c.Network.Heal()
 	load.checkHistory()
@@ -278,7 +278,7 @@ func (c *testCluster) replaceNodeWithoutPublishing() (proposer *world.Node, vers
 	c.startNodes("d")
 	c.GetNode("a/1").Crash()
 	c.RunFor(20 * time.Second)
-	require.NoError(c.t, c.declareLost("b/1", "a", false))
+	require.NoError(c.t, c.declareLost("b/1", "a"))
 	for _, node := range c.Nodes[1:] {
 		node.Env.Topology.OnChange(func(current *topology.Map) {
 			hasLostMember := func(shard topology.Shard) bool { return slices.Contains(shard.Group.Members, "a/1") }
@@ -298,13 +298,13 @@ func (c *testCluster) replaceNodeWithoutPublishing() (proposer *world.Node, vers
 // declareSecondLoss overrides the refusal of a second unrepaired site. It requires that the flag has no other
 // effect: no node may lack data, so the declaration marks none as intact.
 func (c *testCluster) declareSecondLoss(via topology.NodeID, site string) {
-	require.ErrorContains(c.t, c.declareLost(via, site, false), "not repaired")
+	require.ErrorContains(c.t, c.declareLost(via, site), "not repaired")
 	c.AfterEvent = func() {
 		for _, node := range c.Nodes {
 			require.False(c.t, node.IsRunning() && c.nodes[node.ID].lease.MayLackData(), "node %s may lack data", node.ID)
 		}
 	}
-	require.NoError(c.t, c.declareLost(via, site, true))
+	require.NoError(c.t, c.declareLost(via, site, "unrepaired:a"))
 	c.AfterEvent = nil
 }
 
@@ -347,7 +347,7 @@ func TestSecondLossIsRefusedDuringAMove(t *testing.T) {
 	c := newCluster(t, 1, 6)
 	c.crashNodes("a")
 	c.crashNodes("c")
-	require.NoError(t, c.declareLost("b/1", "a", true))
+	require.NoError(t, c.declareLost("b/1", "a", "unreachable:c"))
 	c.waitUntil(func() bool { return c.getMap("b/1").IsMoving() })
-	require.ErrorContains(t, c.declareLost("b/1", "c", false), "[a/1] are lost, and their data is not repaired")
+	require.ErrorContains(t, c.declareLost("b/1", "c"), "[a/1] are lost, and their data is not repaired")
 }

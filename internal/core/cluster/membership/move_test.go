@@ -63,7 +63,7 @@ func TestShardsSurviveTheLossOfADominantRegion(t *testing.T) {
 	c.waitUntilBalanced("d/1")
 	c.crashNodes("abc")
 	load.checkHistory()
-	require.NoError(t, c.declareLost("d/1", "abc", true))
+	require.NoError(t, c.declareLost("d/1", "abc", "sites:a+b+c"))
 }
 
 func TestDrainNeedsTwoOtherRunningSites(t *testing.T) {

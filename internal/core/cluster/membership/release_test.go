@@ -71,7 +71,7 @@ func TestStoppedNodeDelaysTheRaiseUntilItIsLost(t *testing.T) {
 	c.restartWithRelease("a", topology.Release5)
 	c.RunFor(time.Minute)
 	c.requireMinRelease("abcd", topology.Release4)
-	require.NoError(t, c.declareLost("a/1", "e", false))
+	require.NoError(t, c.declareLost("a/1", "e"))
 	c.waitForRelease5("abcd")
 }
 

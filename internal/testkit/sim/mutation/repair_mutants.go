@@ -45,7 +45,7 @@ var repairMutants = []Mutant{
 	{
 		Name: "D1 a silent node is no evidence", File: "core/cluster/membership/loss_evidence.go", Test: "core/repair.TestSilentNodeMakesADeclarationNeedTheFlag",
 		Original:    "case reply == nil:",
-		Replacement: "case reply == nil:\nreturn \"\"\ncase false:",
+		Replacement: "case reply == nil:\nreturn nil\ncase false:",
 	},
 	{
 		Name: "D1 known corruption counts", File: "core/repair/inventory.go", Test: "core/repair.TestKnownCorruptionMakesADeclarationNeedTheFlag",
@@ -56,6 +56,16 @@ var repairMutants = []Mutant{
 		Name: "D1 a last copy that a scan found counts", File: "core/cluster/membership/loss_evidence.go", Test: "core/repair.TestLossThatOnlyAScanFoundMakesADeclarationNeedTheFlag",
 		Original:    "found.LastCopyCount > 0",
 		Replacement: "false",
+	},
+	{
+		Name: "D1 a last copy is read from its device", File: "core/repair/copy_check.go", Test: "core/repair.TestDeclarationReadsTheCopyThatWouldBecomeTheLast",
+		Original:    "segment.Start, true,",
+		Replacement: "segment.Start, false,",
+	},
+	{
+		Name: "D1 a waiver covers only its kind", File: "core/cluster/membership/obstacle.go", Test: "core/cluster/membership.TestRefusalListsEveryObstacleThatIsNotWaived",
+		Original:    "waiver.Kind == obstacle.Kind && ",
+		Replacement: "",
 	},
 	{
 		Name: "D2 a reboot needs an audit", File: "core/repair/inventory.go", Test: "core/repair.TestPeersDoNotConfirmARollbackOfTheLastSecond",
