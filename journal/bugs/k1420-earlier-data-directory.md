@@ -16,7 +16,8 @@ one. `declare-lost` of the other holder then passed without an override. A read 
 - Rule W5: a higher incarnation, or a peer's memory of a later inventory, starts a new base boot and reports a lost disk. Every verdict is stored with its base
   boot, so all are void at once. A verdict is reported only once the peers that could contradict it have replied.
 
-Only a member that could resume takes a higher incarnation for a contradiction. Any other may have registered it itself before a crash.
+Only a member that could resume takes a higher incarnation for a contradiction. Any other may have registered it itself before a crash. The first version
+overlooked that an admitted member (W4) may have done so too, and reported a lost disk in 1 of 4,000 simulator seeds. Such a member now only starts a new base boot.
 
 **Limit.** A node that is an acceptor of no shard has no incarnation. If it also ran with another runtime directory, only its peers' memory shows the missed boot.
 

@@ -16,3 +16,13 @@ Each was enabled only for the node's last boot, to keep the earlier schedule.
 **Test.** `TestScrubVisitsTenCopiesPerSecondDespiteReadLatency`. **Cost:** none; both documented rate limits hold.
 
 **Limit.** Visits are sequential, so a pass in which most copies need a lookup stays below 10 copies per second.
+
+## A declaration trusted a copy that nobody had read
+
+**Found by** a tester (a model), on real processes. One bit of a segment with two copies flipped, and the other holder was declared lost without an override. A read stopped at 475,000 of 1,000,000 bytes.
+
+**Cause.** Reports and audits consult only the index, and the scrubber may need a day.
+
+**Fix.** A declaration first has each copy read that would become the last, those of open segments included. See [the decision](../declaration-obstacles.md), with the cost.
+
+**Tests.** `TestDeclarationReadsTheCopyThatWouldBecomeTheLast`, `TestDeclarationReadsTheCopiesOfABlockedOpenSegment`, and the model's mutant `noReadOfLastCopy`.

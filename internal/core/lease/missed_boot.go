@@ -9,11 +9,15 @@ func (s *Service) isResumable(self *member) bool {
 	return self.BaseBoot == s.table.version.BaseBoot || !self.isCaughtUp && s.isAdmitted(self)
 }
 
-// checkIncarnation follows each incarnation of self that a peer reports. A member that is not resumable may
-// have registered one itself, in a catch-up that did not finish.
+// checkIncarnation follows each incarnation of self that a peer reports. A member that has not caught up on this
+// disk may have registered a higher one itself, before a crash. That is no proof of a loss, even if it is admitted.
 func (s *Service) checkIncarnation(self *member, reported uint64) {
-	if reported > self.Incarnations[self.selfIndex] && s.hasInheritedBaseBoot() && s.isResumable(self) {
+	switch {
+	case reported <= self.Incarnations[self.selfIndex] || !s.hasInheritedBaseBoot() || !s.isResumable(self):
+	case self.BaseBoot == s.table.version.BaseBoot:
 		s.ReportRollback()
+	default:
+		s.startBaseBoot()
 	}
 }
 
@@ -24,17 +28,22 @@ func (s *Service) hasInheritedBaseBoot() bool {
 // ReportRollback follows the evidence that this disk lacks the writes of an earlier boot. The node then counts
 // as after a start that the witness did not verify, and as one that has lost data.
 func (s *Service) ReportRollback() {
-	if s.hasInheritedBaseBoot() {
-		s.env.Logger.Warn("the data directory lacks an earlier run of this node, which its witness has missed; catching up from peers")
-		s.table.version.BaseBoot = s.table.version.Boot // W5: a contradiction starts a new base boot.
-		s.saveMap()
-		for _, self := range s.listAllMembers() {
-			if self.isCaughtUp { // No missed boot has voted in that group (W3).
-				s.markCaughtUp(self)
-			}
+	s.startBaseBoot()
+	s.ReportDataLoss()
+}
+
+func (s *Service) startBaseBoot() {
+	if !s.hasInheritedBaseBoot() {
+		return
+	}
+	s.env.Logger.Warn("a peer knows of a run of this node that its data directory and its witness lack; catching up from peers")
+	s.table.version.BaseBoot = s.table.version.Boot // W5: a contradiction starts a new base boot.
+	s.saveMap()
+	for _, self := range s.listAllMembers() {
+		if self.isCaughtUp { // No missed boot has voted in that group (W3).
+			s.markCaughtUp(self)
 		}
 	}
-	s.ReportDataLoss()
 }
 
 func (s *Service) listAllMembers() (members []*member) {

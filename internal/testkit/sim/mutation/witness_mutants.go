@@ -52,8 +52,8 @@ var witnessMutants = []Mutant{
 	},
 	{
 		Name: "W3 caught up since the last unverified start", File: "core/lease/missed_boot.go", Test: acceptorWitnessTest,
-		Original:    "self.BaseBoot == s.table.version.BaseBoot",
-		Replacement: "s.table.version.Parent != 0",
+		Original:    "return self.BaseBoot == s.table.version.BaseBoot",
+		Replacement: "return s.table.version.Parent != 0",
 	},
 	{
 		Name: "W5 a higher incarnation is a contradiction", File: "core/lease/catch_up.go", Test: earlierDiskTest,
