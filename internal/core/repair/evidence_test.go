@@ -260,15 +260,15 @@ func TestDeclarationReadsTheCopyThatWouldBecomeTheLast(t *testing.T) {
 }
 
 func TestDeclarationReadsTheCopiesOfABlockedOpenSegment(t *testing.T) {
-	c := newClusterWithMap(t, world.NewMap(3, 1, 2), withoutScrubber())
-	c.Nodes[2].KillProcess()
-	c.RunFor(5 * time.Second)
+	c := newCluster(t, withoutScrubber())
+	c.filterPackets(world.Drop, func(packet world.Packet) bool {
+		return hasType(packet, "*segment.Append") && packet.To != c.Nodes[0].ID && packet.To != c.Nodes[1].ID
+	})
 	c.openSegment(record.SessionAttributes{})
-	require.True(t, c.Nodes[1].Disk.CorruptChunk(getKey(*c.readRecord().Open), 0))
-	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*segment.Fence") })
 	c.Nodes[0].Crash()
-	c.Nodes[2].Start()
-	c.RunFor(5 * time.Second)
+	c.Nodes[1].Restart()
+	c.RunFor(time.Minute)
+	require.True(t, c.Nodes[1].Disk.CorruptChunk(getKey(*c.readRecord().Open), 0))
 	require.ErrorContains(t, c.awaitDeclaration(c.Nodes[0], membership.Obstacle{Kind: membership.ObstacleUnconfirmed}), "[obstacle damaged:b/1]")
 	require.NotNil(t, c.readRecord().Open)
 }
