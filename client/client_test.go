@@ -30,7 +30,7 @@ func TestClientReusesAndReplacesItsConnection(t *testing.T) {
 		if strings.HasSuffix(r.URL.Path, "/missing") {
 			w.WriteHeader(http.StatusNotFound)
 		}
-		fmt.Fprint(w, `{"code": "not_found"}`+strings.Repeat("\n", 5000))
+		fmt.Fprint(w, `{"code": "not_found", "retryable": false}`+strings.Repeat("\n", 5000))
 	}))
 	defer server.Close()
 	token := "first"

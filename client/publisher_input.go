@@ -41,6 +41,7 @@ func (p *Publisher) identifyInput() error {
 			"publish an empty input to deliver the spool, and then only the bytes that the stream lacks")
 	case p.input.SHA256 == previous.SHA256:
 		p.input.Start, p.status.RepeatedBytes = previous.Start, int64(p.recoveredPosition-previous.Start)
+		p.input.WasFinished = previous.WasFinished || p.session.HasAckedWholeInput()
 		// A new session would hold only the rest of the input.
 		p.remainingRepeatedBytes, p.isSpooledSessionIdle = p.status.RepeatedBytes, p.isSpooledSessionIdle && p.status.RepeatedBytes == 0
 	}

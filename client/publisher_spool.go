@@ -162,13 +162,16 @@ func (p *Publisher) finalizeSpool() error {
 	if p.isEnded() {
 		if session := p.session; session.HasUnspooledChunks {
 			session.HasUnspooledChunks = false
-			_ = p.spool.SaveSession(session) // Only loadFinishedUpload needs it, and the disk may still fail.
+			err := p.spool.SaveSession(session)
+			if err != nil && p.options.Input != nil { // Only loadFinishedUpload needs it, and the disk may still fail.
+				return errors.Join(err, p.spool.Close(false))
+			}
 		}
 		return p.spool.Close(true)
 	}
-	if isSessionRefused(p.Err()) && p.hasOnlyRepeatedInput() {
+	if isSessionRefused(p.Err()) && (p.hasOnlyRepeatedInput() || p.input.WasFinished) {
 		const format = "this input was already uploaded, up to offset %d; to store it again, use another spool directory or run `baton spool export %s`"
-		return errors.Join(fmt.Errorf(format, p.session.AckedOffset, p.options.SpoolDirectory), p.spool.Close(true))
+		return errors.Join(fmt.Errorf(format, p.session.AckedOffset, p.options.SpoolDirectory), p.spool.Close(p.hasOnlyRepeatedInput()))
 	}
 	err := p.syncSpool()
 	if err != nil {

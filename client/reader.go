@@ -58,6 +58,8 @@ type ReaderOptions struct {
 // Reader reads the committed bytes of a stream in order, and changes nodes as needed.
 // Only Close may be called concurrently with another method.
 type Reader struct {
+	partialChunk frameProgress
+
 	stream  string
 	options ReaderOptions
 	// ctx ends at Close.
@@ -245,7 +247,7 @@ func (r *Reader) startTimeout(ctx context.Context) (context.Context, func()) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	startedAt := time.Now()
-	stop := watchTimeout(r.options.Timeout, func() time.Time { return startedAt }, func() { cancel(errReadTimeout) })
+	stop := watchTimeout(r.options.Timeout, func() time.Time { return r.partialChunk.getProgressTime(startedAt) }, func() { cancel(errReadTimeout) })
 	return ctx, func() {
 		stop()
 		cancel(nil)
@@ -272,7 +274,11 @@ func (r *Reader) attemptRead(ctx, timedCtx context.Context) (protocol.Chunk, err
 
 func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 	for {
-		frame, err := protocol.ReadDelimitedFrame(r.body)
+		var body io.Reader = r.body
+		if r.options.Timeout > 0 && !r.options.Follow {
+			body = r.partialChunk.startFrame(body, r.offset)
+		}
+		frame, err := protocol.ReadDelimitedFrame(body)
 		if err == nil {
 			err = r.checkFrame(frame)
 		}

@@ -100,3 +100,28 @@ func TestReaderCanPollWithADeadlineBelowTheRoundTrip(t *testing.T) {
 		}
 	})
 }
+
+// slowConn delivers 10 kB/s.
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Read(buffer []byte) (int, error) {
+	time.Sleep(50 * time.Millisecond)
+	return c.Conn.Read(buffer[:min(len(buffer), 500)])
+}
+
+func TestBytesOfASlowChunkAreProgress(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		payload, config := make([]byte, maxWriteChunkBytes), cluster.getConfig()
+		cluster.chunks = []protocol.Chunk{protocol.NewChunk(0, payload)}
+		config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := cluster.dialNode(ctx, network, address)
+			return slowConn{conn}, err
+		}
+		reader, err := NewReader(config, "news", ReaderOptions{Timeout: 3 * time.Second})
+		require.NoError(t, err)
+		defer reader.Close()
+		data, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.Equal(t, payload, data)
+	})
+}

@@ -146,7 +146,12 @@ func (l *Link) decodeErrorResponse(response *http.Response) error {
 	var reported protocol.Refuse
 	body, _ := io.ReadAll(io.LimitReader(response.Body, protocol.MaxControlBytes)) // A truncated body is invalid JSON.
 	err := json.Unmarshal(body, &reported)
-	if err == nil && reported.Code != "" {
+	// A gateway's error may have a code too, but only a node's says whether it is retryable.
+	var marker struct {
+		Retryable *bool `json:"retryable"`
+	}
+	err = errors.Join(err, json.Unmarshal(body, &marker))
+	if err == nil && reported.Code != "" && marker.Retryable != nil {
 		l.alternatives = reported.Alternatives
 		return &reported.Error
 	}

@@ -89,6 +89,8 @@ func (s *Spool) updateManifest() error {
 	err := s.writeManifest()
 	if err == nil || isFileLocked(err) {
 		return err
+	} else if s.isUpload {
+		return fmt.Errorf("record the upload, so that a repetition does not store it twice: %w", err)
 	}
 	s.writeError = fmt.Errorf("save the session in spool directory %q: %w", s.directory, err)
 	err = s.removeManifest()
@@ -116,7 +118,7 @@ func (s *Spool) writeManifest() error {
 	}
 	content = fmt.Appendf(content, "%*s", max(manifestBytes-len(content), 0), "\n")
 	err = s.files.overwriteFile(s.getPath(BackupFileName), content)
-	if isFileLocked(err) {
+	if isFileLocked(err) || err != nil && s.isUpload {
 		return err
 	} else if err != nil { // A full disk may lack room for a new backup, and an old one must not be read.
 		err := cmp.Or(s.files.removeIfPresent(s.getPath(BackupFileName)), s.files.syncDirectory(s.directory))

@@ -34,7 +34,7 @@ func openWithLockTimeout(files FileSystem, directory, stream string, input *io.S
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
 	}
-	s := &Spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1), calendar: newCalendar(clock.NewWriteClock())}
+	s := &Spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1), isUpload: input != nil, calendar: newCalendar(clock.NewWriteClock())}
 	err = s.recoverState(input)
 	if err != nil {
 		s.CloseFiles()
@@ -102,7 +102,8 @@ func (s *Spool) loadMetadata(input *io.SectionReader) error {
 	s.end = watermark
 	manifest, err := s.readManifest()
 	switch {
-	case errors.Is(err, os.ErrNotExist) && len(s.fileStarts) == 0 && watermark == 0:
+	case errors.Is(err, os.ErrNotExist) && len(s.fileStarts) == 0 && (watermark == 0 || watermark == s.findFinishedUpload().AckedPosition):
+		s.end = 0 // A process that restores a finished upload writes its watermark before its manifest.
 		return cmp.Or(s.loadFinishedUpload(input), s.files.syncDirectory(filepath.Dir(filepath.Clean(s.directory))))
 	case err != nil:
 		return err
@@ -117,15 +118,24 @@ func (s *Spool) loadMetadata(input *io.SectionReader) error {
 	return watermarkError
 }
 
+// findFinishedUpload returns the zero value unless the backup records one.
+func (s *Spool) findFinishedUpload() manifestContent {
+	backup, err := s.readManifestFile(BackupFileName)
+	if err != nil || !backup.HasAckedWholeInput() {
+		return manifestContent{}
+	}
+	return backup
+}
+
 // loadFinishedUpload restores the session whose backup deleteSession has kept, if input starts with its file.
 // No exit status can prove to a caller that the upload failed, so the caller may repeat it.
 func (s *Spool) loadFinishedUpload(input *io.SectionReader) error {
-	backup, err := s.readManifestFile(BackupFileName)
-	if input == nil || err != nil || backup.Stream != s.stream || !backup.HasAckedWholeInput() || input.Size() < backup.Input.ByteCount {
+	backup := s.findFinishedUpload()
+	if input == nil || backup.Stream != s.stream || input.Size() < backup.Input.ByteCount {
 		return nil
 	}
 	digest := sha256.New()
-	_, err = io.Copy(digest, io.NewSectionReader(input, 0, backup.Input.ByteCount))
+	_, err := io.Copy(digest, io.NewSectionReader(input, 0, backup.Input.ByteCount))
 	if err != nil {
 		return fmt.Errorf("read the input: %w", err)
 	}

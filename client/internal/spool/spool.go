@@ -63,6 +63,9 @@ type Spool struct {
 	// MetadataError, if set, allows only ExportAndClose.
 	MetadataError error
 
+	// isUpload makes a failure to write the manifest or its backup final: without them, a repetition would store the file again.
+	isUpload bool
+
 	// HasGap reports that the previous process stopped with HasUnspooledChunks.
 	HasGap bool
 

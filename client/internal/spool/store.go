@@ -129,6 +129,8 @@ type InputRecord struct {
 	SHA256    string   `json:"sha256"`
 	// HasGap is set if the stream may have more of the input than the spool knows.
 	HasGap bool `json:"has_gap,omitempty"`
+	// WasFinished is set if the file has grown since all of it was acked. It is outside the manifest's CRC, like NewInputEnd.
+	WasFinished bool `json:"was_finished,omitempty"`
 }
 
 // HasAckedWholeInput reports whether the stream has all of the file that the session uploads.
