@@ -237,9 +237,9 @@ func (p *Publisher) WriteChunk(ctx context.Context, payload []byte, timestamp ti
 	return nil
 }
 
-// keepsLateWrites reports that the Publisher has stopped, and still takes chunks for the export of Close.
+// keepsLateWrites reports that the Publisher has stopped, and still takes chunks for its spool.
 func (p *Publisher) keepsLateWrites() bool {
-	return p.options.hooks.KeepsLateWrites && p.writeBehind != nil && p.Err() != nil
+	return p.options.hooks.KeepsLateWrites && p.store.Disk != nil && p.options.Input == nil && p.Err() != nil
 }
 
 // Flush waits until every byte written before the call is acked.

@@ -15,8 +15,8 @@ import (
 const (
 	// maxSpoolWait is how long a write waits for the state directory. Its chunk is sent meanwhile.
 	maxSpoolWait = 5 * time.Millisecond
-	// stateDiskTimeout is how long a start waits for each of its accesses to the state directory, none of which syncs.
-	stateDiskTimeout = 500 * time.Millisecond
+	// stateDiskTimeout is how long a start waits for each write to the state directory, and orphanListTimeout for its reads.
+	stateDiskTimeout, orphanListTimeout = 500 * time.Millisecond, 2 * time.Second
 	// maxUnsentAge is the default timeout of a broadcast. An older backlog that never had a session would start an unexpected one.
 	maxUnsentAge = 10 * time.Minute
 	// maxOrphanNotices limits the warnings about the files of earlier runs.
@@ -72,11 +72,9 @@ func (p *Publisher) recoverOrphans() {
 		}
 		listed <- spool.ListOrphans(p.syncs.GetFileSystem(), p.options.StateDirectory, p.stream, ownDirectory)
 	})
-	var timeout <-chan time.Time
+	var timeout time.Duration
 	if p.writeBehind != nil {
-		timeout = time.After(2 * stateDiskTimeout)
-	} else {
-		timeout = time.After(0)
+		timeout = orphanListTimeout
 	}
 	select {
 	case orphans := <-listed:
@@ -89,7 +87,7 @@ func (p *Publisher) recoverOrphans() {
 				p.recoverOrphan(orphan)
 			}
 		}
-	case <-timeout: // They cannot be delivered behind newer input.
+	case <-time.After(timeout): // They cannot be delivered behind newer input.
 		p.workers.Go(func() { p.reportOrphans(<-listed) })
 	}
 	p.mutex.Lock()

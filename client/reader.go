@@ -274,7 +274,7 @@ func (r *Reader) attemptRead(ctx, timedCtx context.Context) (protocol.Chunk, err
 
 func (r *Reader) receiveChunk() (protocol.Chunk, error) {
 	for {
-		var body io.Reader = r.body
+		body := r.body
 		if r.options.Timeout > 0 && !r.options.Follow {
 			body = r.partialChunk.startFrame(body, r.offset)
 		}

@@ -372,3 +372,19 @@ func TestExplicitBufferSizeAppliesToMemoryWithoutAUsableStateDirectory(t *testin
 		require.EqualValues(t, maxBufferBytes, publisher.GetStatus().UnackedBytes)
 	})
 }
+
+func TestBlockedWriteReachesTheSpoolOfAStoppedPublisher(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		cluster.setMode(1, modeRefusing)
+		options := PublisherOptions{SpoolDirectory: t.TempDir(), MaxBufferBytes: 1, Timeout: time.Minute}
+		options.hooks.KeepsLateWrites = true
+		publisher := cluster.startPublisher(options)
+		writeText(t, publisher, "a")
+		writeText(t, publisher, "b")
+		require.Error(t, publisher.Err())
+		require.NoError(t, publisher.Close())
+		cluster.setMode(1, modeLive)
+		require.NoError(t, cluster.publishWithSpool(options.SpoolDirectory, "c"))
+		require.Equal(t, "abc", cluster.readLog())
+	})
+}

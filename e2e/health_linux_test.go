@@ -27,6 +27,7 @@ func TestStatusDescribesThePublisherAndItsConnections(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	stream := cluster.startTimedStream("news")
+	stream.writeChunks(1)
 	status := cluster.waitForStream(cluster.Nodes[3], "news", func(status protocol.StreamStatus) bool {
 		stream.writeChunks(20)
 		health := status.Publisher

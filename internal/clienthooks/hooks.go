@@ -9,8 +9,8 @@ type Hooks struct {
 	OnAttempt func()
 	// OnSend reports a chunk before an attempt sends its first byte. It must not call the Publisher.
 	OnSend func(protocol.ChunkHeader)
-	// KeepsLateWrites makes a stopped Publisher with a spool in its state directory take writes until Close, which
-	// exports them. They ignore the buffer's size, so the caller must stop its input at Done.
+	// KeepsLateWrites makes a stopped Publisher with a spool and without an Input take writes until Close, which
+	// keeps or exports them. They ignore the buffer's size, so the caller must stop its input at Done.
 	KeepsLateWrites bool
 }
 

@@ -1,4 +1,4 @@
-# K11: an encoder that outlasts an interrupt is cut (partly open)
+# K11: an encoder that outlasts an interrupt is cut
 
 **Found by:** the developers (models), as a documented limit.
 
@@ -41,3 +41,11 @@ Both cases now store 300 frames, and exit with 0.
 What remains is the output of an encoder that keeps running, and a backlog that needs over 20 s or whose link is down. Each is reported, with exit status 1.
 
 **Closed as a limit.** The remaining bytes follow the user's interrupt, so [guarantees.md](../../docs/guarantees.md#direct-input) lists them, and the expected-failure test is gone.
+
+## A backlog of over 20 s (fixed)
+
+**Cause:** The wait for a saturated link ended after 20 s, whatever the link still carried.
+
+**Fix:** Beyond that, it lasts while the timestamps are before the interrupt and advance, or a full buffer blocks them. A second interrupt now ends it without loss of what was read.
+
+**Test:** `TestInterruptCutsNoVideoFromBeforeIt`. **Cost:** the exit takes as long as the backlog. A link that is down at the interrupt is still cut after 2 s.

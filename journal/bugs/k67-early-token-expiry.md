@@ -13,3 +13,5 @@ a file, so is every other token error. A fixed token stays final, since nothing 
 **Tests:** `TestPublisherWaitsForAValidTokenBeforeItsFirstConnection`.
 
 **Cost:** A wrong token file no longer ends a live publisher. It prints the error and waits for `--timeout`.
+
+**The rest** of K67, a fixed token that expires during an outage, is fixed with [K1460](k1460-default-publisher-discards-its-backlog.md): the backlog moves to a file.
