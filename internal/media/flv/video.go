@@ -56,6 +56,7 @@ type nalConverter struct {
 	*nalSyntax
 	framing       nalFraming
 	parameterSets mpegts.ParameterSets
+	setCopies     mpegts.SetCopyLimiter
 	isConfigured  bool
 	// isFramingProven is set by a frame, until the next sequence header: that may come from another encoder.
 	isFramingProven bool
@@ -161,6 +162,7 @@ func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err err
 	if c.deferredRecord != nil {
 		c.applyDeferredRecord(frame.data)
 	}
+	c.setCopies.AddInput(max(len(frame.data), mpegts.PacketBytes))
 	units, err := c.splitFrame(frame.data)
 	prefixUnits, _ := annexBFraming.splitUnits(c.prefixUnits)
 	units, c.prefixUnits = append(prefixUnits, units...), nil
@@ -189,7 +191,7 @@ func (c *nalConverter) isRandomAccessUnit(unit []byte) bool {
 
 func (c *nalConverter) addFrameHeaders(units [][]byte, isRandomAccess bool) [][]byte {
 	headers := [][]byte{c.delimiter}
-	if isRandomAccess {
+	if isRandomAccess && c.setCopies.AdmitCopy(c.parameterSets) {
 		headers, _ = appendDelimitedUnits(headers, c.parameterSets.EncodeUnits())
 		units = slices.DeleteFunc(units, func(unit []byte) bool { return c.classifyUnit(unit) <= mpegts.NALPictureParameters })
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
 )
 
 func TestKeyframeFlagCountsOnlyOnAnIntraSlice(t *testing.T) {
@@ -58,4 +60,20 @@ func TestRestartedEncoderKeepsEveryFrameInAnyFraming(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCopiesOfParameterSetsAreLinearInTheInput(t *testing.T) {
+	const frameCount = 1000
+	converter, keyframeSlice := newH264Converter(), []byte{0x65, 0x88, 0x84}
+	units := [][]byte{{0x67, 0x64, 0, 0x0b, 0xac}}
+	for id := range byte(15) {
+		units = append(units, append([]byte{0x68, (id + 16) >> 1, (id+16)<<7 | 0x7f}, bytes.Repeat([]byte{0x55}, 4000)...))
+	}
+	outputBytes := 0
+	for range frameCount {
+		converted, err := converter.convertFrame(packet{data: prefixLengths(4, append(units, keyframeSlice)...)})
+		require.NoError(t, err)
+		outputBytes, units = outputBytes+len(converted.data), nil
+	}
+	require.InDelta(t, frameCount*mpegts.PacketBytes*mpegts.MaxSetCopyRatio, outputBytes, 2*mpegts.MaxCopiedSetBytes)
 }
