@@ -23,5 +23,5 @@ A step is bounded by a limit in [limits.md](../docs/limits.md#frames).
   With the share of two CPUs the median is 18 ms.
 - Allocation is not all work. After an error, the demultiplexer sorted its queue again for each remaining packet, which allocates nothing. Only the test's duration showed it.
 
-**Not charged.** A reply with a file of `live.m3u8` holds it for up to 30 s after it has left the window. The encoding of a part takes twice its size for one step.
+**Not charged.** A reply with a file of `live.m3u8` is charged only after 5 s, so that ordinary ones cost a timer and no lock. The encoding of a part takes twice its size for one step.
 The index of an MP4 file takes 23 bytes per frame in the temporary directory.

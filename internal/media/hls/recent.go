@@ -28,7 +28,11 @@ func (s *Service) ListRecentSegments(ctx context.Context, stream string, offset 
 	}
 	source := newPlaylistSource(snapshot, Selection{Stream: stream, Kind: Live})
 	last, err := s.indexer.findIndex(ctx, snapshot, source.end)
-	for source.parts = []index{last}; err == nil; {
+	if err != nil {
+		return RecentSegments{}, err
+	}
+	// The extension may fail far before the segments that are needed, as in an outage of the archive.
+	for source.parts = []index{last}; ; {
 		segments := slices.DeleteFunc(slices.Collect(splitSegments(source.parts, true)), func(segment Segment) bool { return segment.Start < source.start })
 		first, duration := len(segments), time.Duration(0)
 		for first > 0 && (duration < minDuration || len(segments)-first < minRecentSegments) {
@@ -40,23 +44,28 @@ func (s *Service) ListRecentSegments(ctx context.Context, stream string, offset 
 		if first > 0 || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments {
 			return RecentSegments{segments[first:], first == 0, snapshot.CommittedOffset}, nil
 		}
+		if err != nil {
+			return RecentSegments{}, err
+		}
 		source.parts, err = s.indexer.extendBackward(ctx, snapshot, source.parts, source.start, min(4*len(source.parts), maxLiveLogSegments))
 	}
-	return RecentSegments{}, err
 }
 
 // FindEarlierAudio returns the range of an earlier segment with the audio track that the segment at offset lacks.
-// The range is empty if that segment has audio or declares none, or if its timeline does not start with audio.
+// The range is empty if that segment has audio or declares none, or if its timeline does not start with audio
+// or that start is unavailable.
 func (s *Service) FindEarlierAudio(ctx context.Context, stream string, offset protocol.Offset) (start, end protocol.Offset, err error) {
 	l := s.newLookup(ctx, byteRange{stream, offset, offset})
-	start = l.findSegmentAfter(l.findTimelineStart(l.findTimeline(offset)), offset)
-	if start == offset {
-		return 0, 0, l.err
-	}
 	own := l.summarizeSegment(offset)
-	if own.audio.pesCount > 0 || (own.program != nil && own.audio.PID == 0) || l.summarizeSegment(start).audio.pesCount == 0 {
+	if l.err != nil || own.audio.pesCount > 0 || (own.program != nil && own.audio.PID == 0) {
 		return 0, 0, l.err
 	}
-	end = l.findSegmentAfter(start+1, offset)
-	return start, end, l.err
+	start = l.findSegmentAfter(l.findTimelineStart(l.findTimeline(offset)), offset)
+	if start < offset && l.summarizeSegment(start).audio.pesCount > 0 {
+		end = l.findSegmentAfter(start+1, offset)
+	}
+	if protocol.GetCode(l.err) == protocol.CodeUnavailable {
+		return 0, 0, nil
+	}
+	return min(start, end), end, l.err
 }

@@ -248,10 +248,14 @@ func (w *window) loadAudioFormat(ctx context.Context) error {
 	if err != nil || start == end {
 		return err
 	}
-	return w.visitHistory(ctx, start, end, func(frame demux.Frame) error {
+	err = w.visitHistory(ctx, start, end, func(frame demux.Frame) error {
 		w.packager.adoptAudioFormat(&frame)
 		return w.account.WaitForTurn(ctx)
 	})
+	if protocol.GetCode(err) == protocol.CodeUnavailable && ctx.Err() == nil {
+		return nil // Only the summary of that segment was cached. The packager assumes a format.
+	}
+	return err
 }
 
 // addEarlierFrame returns errHistoryComplete at the first frame of the feed.

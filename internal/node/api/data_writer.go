@@ -53,11 +53,13 @@ func sendStreamingBody(w http.ResponseWriter, r *http.Request, send func(*bodyWr
 
 // interruptWrites closes the connection of r when ctx ends, so that a blocked write holds nothing of a budget. The caller must call stop.
 func interruptWrites(ctx context.Context, r *http.Request) (stop func() bool) {
-	return context.AfterFunc(ctx, func() {
-		if conn := getConnection(r); conn != nil {
-			conn.Close()
-		}
-	})
+	return context.AfterFunc(ctx, func() { closeConnection(r) })
+}
+
+func closeConnection(r *http.Request) {
+	if conn := getConnection(r); conn != nil {
+		conn.Close()
+	}
 }
 
 func (b *bodyWriter) write(data []byte) {

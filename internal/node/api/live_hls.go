@@ -66,8 +66,7 @@ func parseReloadPosition(r *http.Request) (*llhls.Position, error) {
 	return &llhls.Position{Segment: segment, Part: part, HasPart: query.Has("_HLS_part")}, cmp.Or(segmentErr, partErr)
 }
 
-// sendLiveFile serves a file that live.m3u8 lists. The reply has no more than replyTimeout, because it holds
-// memory that no budget counts once the file has left the window.
+// sendLiveFile serves a file that live.m3u8 lists. The reply has no more than replyTimeout.
 func (s *Server) sendLiveFile(w http.ResponseWriter, r *http.Request, file llhls.File) error {
 	stream, err := parseStreamName(r)
 	if err != nil {
@@ -96,6 +95,7 @@ func (s *Server) sendLiveFile(w http.ResponseWriter, r *http.Request, file llhls
 	for _, piece := range pieces {
 		byteCount += len(piece)
 	}
+	defer chargeSlowReply(r, byteCount)()
 	setContentHeaders(w, r, "video/mp4", byteCount, formatSegmentCacheControl(now, expiresAt, false))
 	for _, piece := range pieces {
 		_, _ = w.Write(piece) // A failure closes the connection.
