@@ -62,6 +62,8 @@ type programWriter struct {
 	// clockTrack, the first video track or else the first audio track, carries the PCR.
 	clockTrack        trackKey
 	haveTablesChanged bool
+	// hasData is set while the PMT lists dataPID.
+	hasData bool
 	// audioMarkTime is the time of the last random access point of a program without video.
 	audioMarkTime time.Duration
 }
@@ -93,6 +95,9 @@ func (w *programWriter) updateTables(tracks []*track) error {
 			return err
 		}
 		w.formats[listed.trackKey], w.haveTablesChanged = format, true
+		if w.hasData && w.isFull() {
+			_, w.hasData = w.muxer.RemoveElementaryStream(dataPID), false // It fails only for an unlisted PID.
+		}
 		w.clockTrack = tracks[slices.IndexFunc(tracks, (*track).hasFrame)].trackKey
 		w.muxer.SetPCRPID(w.clockTrack.getPID())
 	}
@@ -115,6 +120,10 @@ func (w *programWriter) writeFrame(key trackKey, frame accessUnit, times frameTi
 		}
 	}
 	w.haveTablesChanged = false
+	return w.writePES(data)
+}
+
+func (w *programWriter) writePES(data *astits.MuxerData) error {
 	_, err := w.muxer.WriteData(data)
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@
 package flv
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -27,9 +26,6 @@ const (
 	// Warnings beyond the first maxWarningCount are reported at exponentially growing intervals.
 	maxWarningCount = 8
 )
-
-// timedDataNames are the data messages that hold content, and not a description of the tracks.
-var timedDataNames = []string{"onTextData", "onCaption", "onCaptionInfo", "onCuePoint"}
 
 type track struct {
 	trackKey
@@ -52,15 +48,15 @@ type Remuxer struct {
 
 	program *programWriter
 	// tracks is sorted by ID, with video first.
-	tracks []*track
-	queue  packetQueue
+	tracks    []*track
+	queue     packetQueue
+	earlyData earlyData
 	// firstTrack is the first of the tracks that had frames at the start, and nil before it.
 	firstTrack *track
 	err        error
 
 	warn         func(text string)
 	warningCount int
-	hasTimedData bool
 }
 
 // NewRemuxer returns a Remuxer that writes whole packets to output. The caller must call Close.
@@ -124,7 +120,7 @@ func (r *Remuxer) addAggregate(aggregate Tag) error {
 
 func (r *Remuxer) addTag(tag Tag) error {
 	if tag.Type == TypeData {
-		r.checkDataMessage(tag.Body)
+		return r.addDataMessage(tag)
 	}
 	if tag.Type != TypeVideo && tag.Type != TypeAudio {
 		return nil
@@ -144,16 +140,6 @@ func (r *Remuxer) addTag(tag Tag) error {
 		return r.flushQueue()
 	}
 	return nil
-}
-
-func (r *Remuxer) checkDataMessage(body []byte) {
-	const stringMarker = 2
-	fields := fieldReader{data: bytes.TrimPrefix(body, []byte{stringMarker})}
-	name := string(fields.readBytes(fields.readInteger(2)))
-	if !r.hasTimedData && slices.Contains(timedDataNames, name) {
-		r.hasTimedData = true
-		r.reportWarning("RTMP data messages such as %s are not stored; captions inside the video are", name)
-	}
 }
 
 func (r *Remuxer) addPacket(added packet) error {
@@ -298,7 +284,11 @@ func (r *Remuxer) writePacket(written queuedPacket) error {
 	if err != nil {
 		return err
 	}
-	return r.program.writeFrame(written.trackKey, frame, written.track.clock.times)
+	err = r.program.writeFrame(written.trackKey, frame, written.track.clock.times)
+	if err != nil {
+		return err
+	}
+	return r.flushEarlyData()
 }
 
 func (r *Remuxer) reportWarning(format string, arguments ...any) {

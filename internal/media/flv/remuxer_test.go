@@ -182,7 +182,7 @@ func TestDamagedTagCostsOnlyItselfAndIsReported(t *testing.T) {
 		"AAC: dropped a message of the unknown packet":    {TypeAudio, 1500, []byte("\xaf\x09\x01")},
 		"dropped an RTMP media message of 3 bytes":        {TypeVideo, 1500, []byte("\x91hv")},
 		"dropped the end of an aggregate message":         {TypeAggregate, 1500, []byte("\x09\x00")},
-		"onTextData are not stored":                       {TypeData, 1500, []byte("\x02\x00\x0aonTextData\x05")},
+		"dropped an onTextData message of 70013 bytes":    {TypeData, 1500, append([]byte("\x02\x00\x0aonTextData"), make([]byte, 70000)...)},
 	} {
 		require.True(t, bytes.Equal(expected, remuxTags(t, slices.Insert(slices.Clone(tags), len(tags)/2, damaged), expectedWarning)), expectedWarning)
 	}
