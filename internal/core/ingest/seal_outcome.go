@@ -71,7 +71,7 @@ func findEndEffect(rejected sealProposal, chosen record.Record) effect {
 		case listed.Start >= rejected.end:
 		case !listed.EndsBy(rejected.end):
 			return effectAbsent
-		case listed.End == rejected.end && (!listed.IsTimedOut || history.FinalizedEnd == listed.End):
+		case listed.End == rejected.end && !history.IsIncomplete(listed):
 			return effectPresent
 		case listed.End == rejected.end && history.FinalizedEnd < listed.End:
 			return effectAbsent

@@ -100,7 +100,7 @@ func (st *stream) findEarlierBroadcast(chosen record.Record, offset protocol.Off
 }
 
 func (st *stream) isIncomplete(earlier record.Broadcast) bool {
-	return earlier.IsTimedOut && earlier.End != st.record.GetHistory().FinalizedEnd
+	return st.record.GetHistory().IsIncomplete(earlier)
 }
 
 // applyBroadcastEnd makes a read for which followsEarlierBroadcast holds a finite one.
@@ -125,7 +125,7 @@ func hasFinalEnd(chosen record.Record, broadcastOffset protocol.Offset) bool {
 	if chosen.Ended || !chosen.IsTimedOut || len(recent) == 0 || chosen.SessionStart != chosen.SealedEnd {
 		return chosen.Ended
 	}
-	return broadcastOffset != chosen.SealedEnd && !recent[len(recent)-1].IsTimedOut
+	return broadcastOffset != chosen.SealedEnd && !chosen.GetHistory().IsIncomplete(recent[len(recent)-1])
 }
 
 // checkFollowedOffset is checkOffset for a read that needs a byte at from.

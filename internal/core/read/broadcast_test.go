@@ -134,7 +134,23 @@ func TestEndAfterATimeoutStaysFinal(t *testing.T) {
 		e.Ingest.EndStream(streamName, 0, func(err error) { done(true, err) })
 	})
 	require.NoError(t, err)
-	c.startNextBroadcast(p)
+	waitForTimeout := func() {
+		c.GetNode("a/1").Restart()
+		c.RunFor(2 * time.Minute)
+		require.True(t, c.resolveSnapshot("c/1").Record.IsTimedOut)
+		require.ErrorIs(t, c.resumeReader("e/1", p.acked, 0).err, io.EOF)
+	}
+	(&recorder{cluster: c}).connectTo("a/1") // A session without a byte
+	waitForTimeout()
+	next := c.startPublisher("a/1", streamName)
+	c.RunFor(time.Second)
+	require.ErrorIs(t, c.resumeReader("e/1", p.acked, 0).err, io.EOF)
+	next.stopGenerating()
+	waitForTimeout()
+	_, err = awaitResult(c, "c/1", func(e *engine.Engine, done func(bool, error)) {
+		e.Ingest.EndStream(streamName, 0, func(err error) { done(true, err) })
+	})
+	require.NoError(t, err)
 	require.ErrorIs(t, c.resumeReader("e/1", p.acked, 0).err, io.EOF)
 }
 

@@ -14,7 +14,7 @@ type Broadcast struct {
 	End       protocol.Offset `cbor:"2,keyasint,omitempty"`
 	StartedAt int64           `cbor:"3,keyasint,omitempty"`
 	EndedAt   int64           `cbor:"4,keyasint,omitempty"`
-	// IsTimedOut reports that its session could still continue when it ended. Releases 1 and 2 did not store it.
+	// IsTimedOut reports that its session could still continue, and that no end followed before the next broadcast. Releases 1 and 2 did not store it.
 	IsTimedOut bool `cbor:"5,keyasint,omitempty"`
 }
 
@@ -45,7 +45,7 @@ type History struct {
 	MovedThrough EventPosition `cbor:"8,keyasint,omitempty"`
 	// IsStartUnknown marks a first broadcast that began before any segment of a record without a history.
 	IsStartUnknown bool `cbor:"9,keyasint,omitempty"`
-	// FinalizedEnd is that of the latest broadcast whose stream was ended after its timeout. Its log entry cannot change.
+	// FinalizedEnd is that of the latest broadcast that release 4 or earlier ended after its timeout. Those left IsTimedOut set.
 	FinalizedEnd protocol.Offset `cbor:"10,keyasint,omitempty"`
 }
 
@@ -77,6 +77,11 @@ func (r Record) GetHistory() History {
 	h.Broadcasts, h.BroadcastCount, h.IsLive = []Broadcast{only}, 1, r.Open != nil
 	h.IsStartUnknown = len(r.Sealed) == 0 || r.Sealed[0].Start > r.StartOffset
 	return h
+}
+
+// IsIncomplete reports that the session of ended, which may have left the record, could have continued it.
+func (h History) IsIncomplete(ended Broadcast) bool {
+	return ended.IsTimedOut && ended.End != h.FinalizedEnd
 }
 
 // GetOpenBroadcast returns the broadcast that has started and not ended.
@@ -123,8 +128,8 @@ func (r *Record) UpdateHistory(end protocol.Offset, firstChunkTime, now int64, k
 	} else if h.IsLive && (r.Open == nil || hasNewPublisher) {
 		h.addEvent(NewEventPosition(h.PublisherEpoch, EventInterrupted), end, now)
 	}
-	if last := len(h.Broadcasts) - 1; r.Ended && last >= 0 && h.Broadcasts[last].IsTimedOut {
-		h.FinalizedEnd = h.Broadcasts[last].End
+	if last := len(h.Broadcasts) - 1; r.Ended && last >= 0 {
+		h.Broadcasts[last].IsTimedOut = false
 	}
 	if hasNewPublisher {
 		h.PublisherEpoch, h.Offset = r.Open.ID.Epoch, end
