@@ -103,8 +103,6 @@ func TestTopologyErrorsNameTheNode(t *testing.T) {
 		"{name: mil/1, host: c}":                           "nodes[1] and nodes[2] both have the name mil/1",
 		"{name: sto/1, host: 10.0.1.1}":                    "both have the peer_address 10.0.1.1:7000",
 		"{name: ams/2, region: east, host: c}":             `site "ams" is in both`,
-		"{name: sto/1, region: West, host: c}":             `region "west" is also spelled "West"`,
-		"{name: AMS/2, host: c}":                           `site "ams" is also spelled "AMS"`,
 		"{name: ../1, host: c}":                            `nodes[2]: name is "../1"`,
 		"{name: sto/1}":                                    `nodes[2]: host is ""`,
 		"{name: sto/1, host: 'c:7000'}":                    "without a port",

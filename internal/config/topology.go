@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
-	"maps"
 	"net"
 	"net/url"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
@@ -119,19 +116,6 @@ func (t *Topology) ValidateNodes() error {
 			return fmt.Errorf("nodes[%d]: site %q is in both region %q and region %q", index, node.Site, region, node.Region)
 		}
 		regionBySite[node.Site] = node.Region
-	}
-	return cmp.Or(validateSpelling("site", maps.Keys(regionBySite)), validateSpelling("region", maps.Values(regionBySite)))
-}
-
-// validateSpelling refuses two spellings of one failure domain, which placement would treat as two.
-func validateSpelling(kind string, names iter.Seq[string]) error {
-	spellings := map[string]string{}
-	for _, name := range slices.Sorted(names) {
-		folded := strings.ToLower(strings.TrimSpace(name))
-		if other, found := spellings[folded]; found && other != name {
-			return fmt.Errorf("%s %q is also spelled %q: use one spelling", kind, name, other)
-		}
-		spellings[folded] = name
 	}
 	return nil
 }

@@ -25,3 +25,17 @@ no longer rewrites an existing marker, because root may have created it.
 **Tests.** `TestNodeRefusesTheDataDirectoryOfAnotherCluster`, `TestUsedDirectoryWithoutAMarkerIsRefusedUntilItIsAdopted`,
 `TestReinstalledClusterRefusesTheEarlierDataDirectory`, `TestClusterWithoutAnIDFileIsIdentifiedAcrossCARotations`, `TestClusterIDIsNeverReplaced`.
 **Cost:** one more file to keep, and one command per node for a disk of the first two releases.
+
+## The `touch` command adopted a namesake's disk
+
+**Found by** a tester (a model), who read the runbook. The command cannot tell the disks apart either, and the foreign records and lost nodes then spread.
+
+**Fix.** Rule U4. Every member has run 0.4 once the minimum release is 4, so a store that 0.1 or 0.2 wrote last can then only be foreign or obsolete. A node on such a store
+exchanges only the minimum release until nodes in most sites report one below 4. If any reports 4 or more, it stays out, and says to start with an empty directory. It sends
+no heartbeat before it has synced the result, so the raise never overtakes a member. Setting the store aside automatically was rejected: the directory may be another cluster's only copy.
+
+**Tests.** `TestAdoptedStoreOfANamesakeExchangesNothing`, `TestStoresOfRelease2AreAdoptedByAnUpgradeOfAllNodes`. `TestLostDiskIsRememberedAfterABootOfAnEarlierRelease` now returns
+every node to the earlier release, since one alone is refused. **Cost.** One round trip at the first start of such a store.
+
+**Limit.** During the upgrade with all nodes stopped, a namesake's disk is still adopted: neither cluster has stored anything that tells them apart. So is a disk of
+0.3 or later, if an operator runs the command although the error has named another cluster's ID.

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -14,9 +15,17 @@ import (
 func LoadTopology(path, directory string) (*config.Topology, error) {
 	layout := &config.Topology{}
 	if isMissing(filepath.Join(directory, config.InitialMapFileName)) {
-		return layout, config.LoadFile(path, layout)
+		return layout, config.LoadFile(path, (*newTopology)(layout))
 	}
 	return layout, config.LoadFile(path, (*existingTopology)(layout))
+}
+
+// newTopology is the topology of a cluster that has no initial map yet.
+type newTopology config.Topology
+
+func (t *newTopology) Validate() error {
+	layout := (*config.Topology)(t)
+	return cmp.Or(layout.Validate(), topology.CheckSpelling(nil, layout.ListNodes()))
 }
 
 // existingTopology is the topology of a cluster that has an initial map.
@@ -105,5 +114,6 @@ func CompareInitialMap(directory string, layout *config.Topology) (added, omitte
 	for _, node := range unmatched {
 		omitted = append(omitted, node.ID)
 	}
-	return added, omitted, nil
+	isAdded := func(node topology.Node) bool { return slices.Contains(added, node.ID) }
+	return added, omitted, topology.CheckSpelling(slices.DeleteFunc(layout.ListNodes(), isAdded), layout.ListNodes())
 }

@@ -44,6 +44,8 @@ type localState struct {
 	MinEpoch protocol.Epoch `cbor:"20,keyasint,omitempty"`
 	// MinRelease is for topology.Map.MinRelease. It spreads with the map.
 	MinRelease topology.Release `cbor:"40,keyasint,omitempty"`
+	// AwaitsAdoption is set from a start on a store of release 1 or 2 until finishAdoption.
+	AwaitsAdoption bool `cbor:"50,keyasint,omitempty"`
 	// Copy is the argument of SetVerifiedCopy.
 	Copy storedVerifiedCopy `cbor:"30,keyasint,omitzero"`
 }
@@ -78,6 +80,10 @@ func (s *Service) loadMap() error {
 		stored.Chosen = configured
 	}
 	s.local = stored.localState
+	s.local.AwaitsAdoption = stored.AwaitsAdoption || stored.predatesClusterIDs()
+	if s.local.AwaitsAdoption {
+		s.startAdoption()
+	}
 	if s.env.CanBootstrap {
 		s.hasAcceptedLoss = stored.Format != 0 && stored.mayLackVotes()
 		if s.hasAcceptedLoss {
@@ -186,6 +192,9 @@ func (s *Service) installMap(chosen *topology.Map, declaredLost []topology.NodeI
 }
 
 func (s *Service) newMapNotice(includesMap bool) *mapNotice {
+	if s.isAwaitingAdoption() { // A peer answers a notice without a version.
+		return &mapNotice{}
+	}
 	notice := &mapNotice{Version: s.chosenMap.Version, DeclaredLost: s.declaredLost, MinEpoch: s.local.MinEpoch, MinRelease: s.minRelease}
 	if includesMap {
 		notice.Chosen = encodeValue(s.chosenMap)
@@ -203,6 +212,10 @@ func (s *Service) broadcastNotice(notice *mapNotice) {
 
 // handleMapNotice merges the peer's knowledge, and answers if the two nodes still differ.
 func (s *Service) handleMapNotice(from env.Sender, notice *mapNotice) {
+	if s.isAwaitingAdoption() {
+		s.handleAdoptionNotice(from.Node, notice.MinRelease)
+		return
+	}
 	if notice.Chosen != nil && notice.Version > s.chosenMap.Version {
 		s.mergeMap(decodeValue[*topology.Map](notice.Chosen), nil)
 	}
@@ -227,6 +240,10 @@ func (s *Service) MergeDeclarations(sender topology.NodeID, version uint64, decl
 }
 
 func (s *Service) gossipMap() {
+	if s.isAwaitingAdoption() && s.table.err == nil {
+		s.broadcastNotice(s.newMapNotice(false))
+		return
+	}
 	if node := s.chosenMap.Nodes[s.env.Random.IntN(len(s.chosenMap.Nodes))].ID; node != s.env.Self && !s.isLost(node) {
 		s.env.Router.Send(node, s.newMapNotice(false))
 	}

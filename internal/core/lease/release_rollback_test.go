@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/covey-live/baton/internal/core/env"
 )
 
 func TestLostDiskIsRememberedAfterABootOfAnEarlierRelease(t *testing.T) {
@@ -17,12 +15,12 @@ func TestLostDiskIsRememberedAfterABootOfAnEarlierRelease(t *testing.T) {
 	node.Restart()
 	c.RunFor(10 * time.Second)
 	require.True(t, c.services[nodeA].MayLackData())
-	node.Run(func() { // An earlier release rewrites the map without localState.
-		rewritten := storedMap{Format: release3StoreFormat, Chosen: c.services[nodeA].chosenMap}
-		node.Registers.Write([]env.KeyValue{{Key: mapKey, Value: encodeValue(rewritten)}}, func(err error) { require.NoError(t, err) })
-	})
-	c.RunFor(time.Second)
-	node.Restart()
+	for _, stopped := range c.Nodes { // That release rewrites the map without localState.
+		c.stopAsRelease2(stopped)
+	}
+	for _, stopped := range c.Nodes {
+		stopped.Start()
+	}
 	c.RunFor(10 * time.Second)
 	require.True(t, c.services[nodeA].MayLackData(), "the node has forgotten its lost disk")
 

@@ -43,6 +43,9 @@ type Service struct {
 	// It is not stored, so it never covers a later loss: a boot keeps every handover marker that it gets.
 	hasAcceptedLoss bool
 
+	// adoptionPeers have reported a minimum release below 4 while local.AwaitsAdoption was set.
+	adoptionPeers []topology.NodeID
+
 	// isLoaded is set once the stored map is installed.
 	isLoaded bool
 	// chosenMap is the latest chosen map. env.Topology has it with declaredLost applied.

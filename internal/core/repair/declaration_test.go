@@ -287,8 +287,7 @@ func (c *testCluster) findUnrecoverableStream() (name string) {
 
 func TestSegmentThatTheArchiveDoesNotReturnIsNamedAndSalvaged(t *testing.T) {
 	for name, injectFault := range map[string]func(*fakearchive.Store, record.SegmentKey){
-		"missing object":    func(store *fakearchive.Store, key record.SegmentKey) { store.Objects.Delete(key) },
-		"unavailable store": func(store *fakearchive.Store, _ record.SegmentKey) { store.IsUnavailable = true },
+		"missing object": func(store *fakearchive.Store, key record.SegmentKey) { store.Objects.Delete(key) },
 		"truncated object": func(store *fakearchive.Store, key record.SegmentKey) {
 			chunks, _ := store.Objects.Get(key)
 			store.Objects.Set(key, chunks[:1])
@@ -313,6 +312,25 @@ func TestSegmentThatTheArchiveDoesNotReturnIsNamedAndSalvaged(t *testing.T) {
 			require.Empty(t, c.findUnrecoverableStream())
 		})
 	}
+}
+
+func TestOutageOfTheArchiveNamesNoStream(t *testing.T) {
+	c := newCluster(t, withArchive(false))
+	_, lostNodes := c.stopArchivedReplicas()
+	c.store.IsUnavailable = true
+	c.RunFor(5 * time.Second)
+	c.overrideDeclaration(lostNodes...)
+	hasUnrepairedNode := func() bool {
+		return slices.ContainsFunc(c.getRunningNode().Env.Topology.Map().Nodes, topology.Node.IsUnrepaired)
+	}
+	for range 30 {
+		c.RunFor(3 * time.Second)
+		require.Empty(t, c.findUnrecoverableStream())
+		require.True(t, hasUnrepairedNode())
+	}
+	c.store.IsUnavailable = false
+	c.waitUntil(func() bool { return !hasUnrepairedNode() })
+	c.requireReadable(0)
 }
 
 func TestSegmentThatTheArchiveReturnsIsNotNamed(t *testing.T) {

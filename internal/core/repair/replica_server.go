@@ -87,7 +87,9 @@ func (r *replicaServer) serveTransfer(_ env.Sender, request *transferRequest, re
 		if r.copies.hasJob(key) && priority < r.copies.getPriority(key) {
 			r.throttle.raisePriority(key, priority)
 		}
-		r.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) { r.copySegment(key, request, done) })
+		r.copies.joinTransfer(key, priority, getCopyWeight(request.Segment), respond, func(done func(error)) {
+			r.copySegment(key, request, func(err error) { r.confirmStall(key, request.Segment, err, done) })
+		})
 	default:
 		respond(&transferReply{transferFailed})
 	}

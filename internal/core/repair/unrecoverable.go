@@ -7,16 +7,46 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/protocol"
 )
 
-var errNoSource = errors.New("no source returned the next chunk")
+var (
+	errNoSource      = errors.New("no source returned the next chunk")
+	errUnknownObject = errors.New("the archive did not return the next chunk, but may have it")
+)
 
 // stalledRepair says that no target of a segment's latest repair could add a chunk to its copy.
 type stalledRepair struct {
 	salvageSources []topology.NodeID
 	// seenAt is the time of that repair, or of the latest scan that found no complete copy.
 	seenAt time.Duration
+}
+
+// confirmStall passes the result of a copy to done. It keeps errNoSource for an archived segment only if the archive
+// says that the next chunk is missing or corrupt. An archive that does not answer may still have it.
+func (r *replicaServer) confirmStall(key record.SegmentKey, sealed record.Descriptor, copyErr error, done func(error)) {
+	if !errors.Is(copyErr, errNoSource) || !sealed.Archived || r.node.Archive == nil {
+		done(copyErr)
+		return
+	}
+	r.node.Chunks.FindEnd(key, sealed.Start, false, func(end protocol.Offset, err error) {
+		if err != nil || end >= sealed.End {
+			done(errUnknownObject)
+			return
+		}
+		r.node.Archive.Read(read.SegmentRange{Stream: key.Stream, Segment: sealed, From: end, End: sealed.End}, 1, func(_ []protocol.Chunk, readErr error) {
+			r.node.Archive.HasObject(key.Stream, sealed, func(exists bool, err error) {
+				if err == nil && !exists || errors.Is(readErr, env.ErrCorrupt) || errors.Is(readErr, env.ErrNotStored) {
+					done(copyErr)
+					return
+				}
+				done(errUnknownObject)
+			})
+		})
+	})
 }
 
 // lacksCompleteCopy is false while any copy is unknown, and for a segment that needs no copy.

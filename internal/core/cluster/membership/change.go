@@ -31,6 +31,11 @@ func (s *Service) AddNodes(nodes []topology.Node, done func(error)) {
 					node.ID, existing.Region, existing.PeerAddress, existing.ClientURL)
 			}
 		}
+		members := slices.DeleteFunc(slices.Clone(current.Nodes), func(node topology.Node) bool { return current.IsLost(node.ID) })
+		err := topology.CheckSpelling(members, added)
+		if err != nil {
+			return nil, protocol.Errorf(protocol.CodeConflict, "%v", err)
+		}
 		return current.WithNodes(added), nil
 	})
 }

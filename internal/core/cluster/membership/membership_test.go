@@ -3,6 +3,7 @@ package membership_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,6 +127,9 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	require.ErrorContains(t, c.changeNodes("a/1", testNode.RemoveNodes, "b"), "must be draining")
 	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{{ID: "b/1", Site: "b", Region: "other"}}), "already a member")
 	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{{ID: "b/2", Site: "b", Region: "other"}}), "both region")
+	region := c.GetNode("b/1").Region
+	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{{ID: "f/1", Site: "f", Region: strings.ToUpper(region)}}), "is also spelled")
+	require.ErrorContains(t, c.addNodes("a/1", []topology.Node{{ID: "B/2", Site: "B", Region: region}}), `site "B" is also spelled "b"`)
 	require.ErrorContains(t, c.declareLost("a/1", "b"), "is running")
 	for _, id := range listIDs("cde") {
 		c.GetNode(id).Crash()
