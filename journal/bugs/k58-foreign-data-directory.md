@@ -30,7 +30,7 @@ no longer rewrites an existing marker, because root may have created it.
 
 **Found by** a tester (a model), who read the runbook. The command cannot tell the disks apart either, and the foreign records and lost nodes then spread.
 
-**Fix.** Rule U4. Every member has run 0.4 once the minimum release is 4, so a store that 0.1 or 0.2 wrote last can then only be foreign or obsolete. A node on such a store
+**Fix.** Rule U5. Every member has run 0.4 once the minimum release is 4, so a store that 0.1 or 0.2 wrote last can then only be foreign or obsolete. A node on such a store
 exchanges only the minimum release until nodes in most sites report one below 4. If any reports 4 or more, it stays out, and says to start with an empty directory. It sends
 no heartbeat before it has synced the result, so the raise never overtakes a member. Setting the store aside automatically was rejected: the directory may be another cluster's only copy.
 

@@ -9,7 +9,7 @@ import (
 
 // A store of release 1 or 2 does not name its cluster, so an operator may adopt a namesake's, whose records would
 // replace the cluster's. Every member has run release 4 once the minimum release has risen (U1), so such a store
-// can be a member's only until then. It exchanges nothing but that minimum until it knows (U4). It sends no
+// can be a member's only until then. It exchanges nothing but that minimum until it knows (U5). It sends no
 // heartbeat either, so the minimum cannot rise meanwhile.
 
 // predatesClusterIDs is true for the state that release 1 or 2 has written. Every later one sets one of these fields at its start.
@@ -27,7 +27,7 @@ func (s *Service) isAwaitingAdoption() bool { return s.env.Router.OnlyKind != 0 
 func (s *Service) handleAdoptionNotice(peer topology.NodeID, minRelease topology.Release) {
 	switch {
 	case !s.local.AwaitsAdoption || slices.Contains(s.adoptionPeers, peer) && minRelease < topology.Release4:
-	case minRelease >= topology.Release4: // U4: every member's store is later.
+	case minRelease >= topology.Release4: // U5: every member's store is later.
 		s.table.stopVoting(fmt.Errorf("data_directory was last used by release 0.1 or 0.2, but node %s has min_release=%d, so it is another cluster's "+
 			"or obsolete: start with an empty directory", peer, minRelease), true)
 	default:

@@ -26,4 +26,9 @@ var releaseMutants = []Mutant{
 		Original:    "m.env.HasMinRelease(topology.Release4) { // U4",
 		Replacement: "true { // U4",
 	},
+	{
+		Name: "U5 an unadopted store exchanges nothing", File: "core/lease/adoption.go", Test: "core/lease.TestAdoptedStoreOfANamesakeExchangesNothing",
+		Original:    "case minRelease >= topology.Release4:",
+		Replacement: "case false:",
+	},
 }
