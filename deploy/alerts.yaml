@@ -119,6 +119,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Uploads or deletions of archive objects keep failing. See the node's log.
+      - alert: BatonArchivePrefixConflict
+        expr: baton_archive_prefix_conflict == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The archive prefix belongs to another cluster, so nothing is uploaded or deleted. Give this cluster its own prefix.
       - alert: BatonWebhookFailing
         expr: baton_event_retrying_streams > 0
         for: 5m

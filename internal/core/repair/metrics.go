@@ -12,6 +12,7 @@ var (
 	laggingGauge         = &env.Metric{Name: "baton_lagging_segments", Help: "The part of baton_under_replicated_segments whose third copy only lagged at a recent seal. NaN if the count is incomplete."}
 	archiveSegmentsGauge = &env.Metric{Name: "baton_archive_backlog_segments", Help: "Sealed segments that this node coordinates and that are not archived."}
 	archiveBytesGauge    = &env.Metric{Name: "baton_archive_backlog_bytes", Help: "Payload bytes of baton_archive_backlog_segments."}
+	foreignPrefixGauge   = &env.Metric{Name: "baton_archive_prefix_conflict", Help: "1 while this node uploads and deletes nothing, because the archive prefix belongs to another cluster."}
 	uncountedShardsGauge = &env.Metric{Name: "baton_uncounted_shards", Help: "Shards that this node coordinates and has not scanned since the last change of a node."}
 	scrubProgressGauge   = &env.Metric{Name: "baton_scrub_progress_ratio", Help: "Fraction of the local segments that the current scrub pass has read."}
 
@@ -37,6 +38,7 @@ func (s *Service) exportMetrics() {
 		s.env.Metrics.Add(counter, 0)
 	}
 	s.env.Metrics.Set(scrubProgressGauge, 0)
+	s.env.Metrics.Set(foreignPrefixGauge, 0)
 	s.counter.exportBacklog()
 }
 

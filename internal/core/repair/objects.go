@@ -16,22 +16,34 @@ const archiveSweepName = "/archive"
 // archiver uploads, looks up and deletes objects through this node's archive endpoint.
 type archiver struct {
 	*nodeContext
+	guard   *prefixGuard
 	monitor *conditionMonitor
 	policy  *archivePolicy
 }
 
 func (a *archiver) uploadSegment(stream string, sealed record.Descriptor, done func(error)) {
-	a.node.Archive.Upload(stream, sealed, func(err error) {
-		if err == nil {
-			a.env.Metrics.Add(archivedBytesCounter, int(sealed.End-sealed.Start))
-		} else {
+	finish := a.reportFailure("archive upload failed", stream, done)
+	a.guard.checkOwner(continueWith(finish, func() {
+		a.node.Archive.Upload(stream, sealed, func(err error) {
+			if err == nil {
+				a.env.Metrics.Add(archivedBytesCounter, int(sealed.End-sealed.Start))
+			}
+			// A purge may have preceded the object. An upload that reports an error may have stored it too.
+			a.readTrimmingRecord(stream, sealed, func() {}, func(record.Record) { a.deleteObject(stream, sealed, func(error) {}) })
+			finish(err)
+		})
+	}))
+}
+
+// reportFailure returns a callback that counts and logs a failed request to the store, and then calls done.
+func (a *archiver) reportFailure(message, stream string, done func(error)) func(error) {
+	return func(err error) {
+		if err != nil && !errors.Is(err, errArchiveNotAgreed) {
 			a.env.Metrics.Add(archiveFailuresCounter, 1)
-			a.env.Logger.Warn("archive upload failed", "stream", stream, "error", err)
+			a.env.Logger.Warn(message, "stream", stream, "error", err)
 		}
-		// A purge may have preceded the object. An upload that reports an error may have stored it too.
-		a.deleteObjectIfTrimmed(stream, sealed, func(bool) {})
 		done(err)
-	})
+	}
 }
 
 // restoreMissingObject uploads an archived segment again if the store has lost its object. The name and the
@@ -85,13 +97,27 @@ func (a *archiver) sweepArchive(previous string) {
 	})
 }
 
+// deleteObjectIfTrimmed handles an object of which only the name is known. Another cluster may have a stream of that name too.
 func (a *archiver) deleteObjectIfTrimmed(stream string, sealed record.Descriptor, done func(isDeleted bool)) {
+	a.readTrimmingRecord(stream, sealed, func() { done(false) }, func(chosen record.Record) {
+		a.guard.isOwnUpload(stream, sealed, chosen, func(isOwn bool, err error) {
+			if err != nil || !isOwn { // S7: this cluster has uploaded the object.
+				done(false)
+				return
+			}
+			a.deleteObject(stream, sealed, func(err error) { done(err == nil) })
+		})
+	})
+}
+
+// readTrimmingRecord calls onTrimmed with a chosen record that has trimmed sealed, and otherwise onRetained.
+func (a *archiver) readTrimmingRecord(stream string, sealed record.Descriptor, onRetained func(), onTrimmed func(record.Record)) {
 	a.readChosenRecord(stream, func(chosen record.Record, err error) {
 		if err != nil || sealed.End > chosen.StartOffset { // S7: a chosen record has trimmed the object.
-			done(false)
+			onRetained()
 			return
 		}
-		a.deleteObject(stream, sealed, func(err error) { done(err == nil) })
+		onTrimmed(chosen)
 	})
 }
 
@@ -101,17 +127,8 @@ func (a *archiver) deleteObject(stream string, trimmed record.Descriptor, done f
 		done(nil)
 		return
 	}
-	if !a.policy.getPolicy().HasArchive { // This node's prefix may be that of another cluster.
-		done(errArchiveNotAgreed)
-		return
-	}
-	a.node.Archive.Delete(stream, trimmed, func(err error) {
-		if err != nil {
-			a.env.Metrics.Add(archiveFailuresCounter, 1)
-			a.env.Logger.Warn("deleting an archive object failed", "stream", stream, "error", err)
-		}
-		done(err)
-	})
+	finish := a.reportFailure("deleting an archive object failed", stream, done)
+	a.guard.checkOwner(continueWith(finish, func() { a.node.Archive.Delete(stream, trimmed, finish) }))
 }
 
 // serveObjectLookup reads the last chunk of the object.

@@ -50,6 +50,8 @@ type ObjectStore interface {
 	OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error)
 	// HasObject returns false without an error only if the store itself says that the object does not exist.
 	HasObject(ctx context.Context, name string) (bool, error)
+	// ReadClusterID returns the cluster ID in the metadata of an object, or "".
+	ReadClusterID(ctx context.Context, name string) (string, error)
 	// DeleteObject succeeds if the object does not exist.
 	DeleteObject(ctx context.Context, name string) error
 	// ListObjects passes the names above after to visit, in order, until visit returns false.
@@ -58,6 +60,9 @@ type ObjectStore interface {
 
 // Archive implements repair.Archive. Every method but Close runs in an event.
 type Archive struct {
+	// ClusterIDs has every ID of this node's cluster, the current one first. It is set before the first request.
+	ClusterIDs []string
+
 	store  ObjectStore
 	loop   *host.Loop
 	chunks env.ChunkStore

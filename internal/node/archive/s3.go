@@ -18,8 +18,11 @@ import (
 	"github.com/covey-live/baton/internal/core/repair"
 )
 
-// listPageSize is small because the caller usually needs only the first name.
-const listPageSize = 100
+const (
+	// listPageSize is small because the caller usually needs only the first name.
+	listPageSize    = 100
+	clusterIDHeader = "X-Amz-Meta-Baton-Cluster"
+)
 
 // S3Config names a bucket of an S3-compatible store.
 type S3Config struct {
@@ -27,6 +30,8 @@ type S3Config struct {
 	Endpoint, Region, Bucket, Prefix string
 	// CredentialsFile has the format of ~/.aws/credentials. If it is empty, the AWS_* environment variables apply.
 	CredentialsFile string
+	// ClusterID goes into the metadata of each upload.
+	ClusterID string
 	// GetTime dates requests, and decides whether the store's certificate is valid. It is called outside events. nil means time.Now.
 	GetTime func() time.Time
 }
@@ -34,6 +39,7 @@ type S3Config struct {
 type s3Store struct {
 	client         minio.Core
 	bucket, prefix string
+	metadata       map[string]string
 	// lastProbe is nil until a probe has had a definite result.
 	lastProbe atomic.Pointer[probeResult]
 }
@@ -68,7 +74,7 @@ func newS3Store(config S3Config, endpoint *url.URL, keys *credentials.Credential
 	if err != nil {
 		return nil, err
 	}
-	return &s3Store{client: minio.Core{Client: client}, bucket: config.Bucket, prefix: config.Prefix}, nil
+	return &s3Store{client: minio.Core{Client: client}, bucket: config.Bucket, prefix: config.Prefix, metadata: map[string]string{clusterIDHeader: config.ClusterID}}, nil
 }
 
 func (s *s3Store) getKey(name string) string { return path.Join("/", s.prefix, name)[1:] }
@@ -100,6 +106,11 @@ func (s *s3Store) HasObject(ctx context.Context, name string) (bool, error) {
 		return false, nil
 	}
 	return false, err
+}
+
+func (s *s3Store) ReadClusterID(ctx context.Context, name string) (string, error) {
+	stored, err := s.client.StatObject(ctx, s.bucket, s.getKey(name), minio.StatObjectOptions{})
+	return stored.Metadata.Get(clusterIDHeader), err
 }
 
 func (s *s3Store) DeleteObject(ctx context.Context, name string) error {

@@ -58,7 +58,7 @@ func (s *s3Store) PutObject(ctx context.Context, name string, content io.Reader,
 // putParts holds one part in memory.
 func (s *s3Store) putParts(ctx context.Context, name string, content io.Reader, size int64) (expectedETag string, err error) {
 	digest := newETagDigest()
-	options := minio.PutObjectOptions{SendContentMd5: true, PartSize: partBytes, DisableContentSha256: true}
+	options := minio.PutObjectOptions{SendContentMd5: true, PartSize: partBytes, DisableContentSha256: true, UserMetadata: s.metadata}
 	_, err = s.client.Client.PutObject(ctx, s.bucket, s.getKey(name), io.TeeReader(content, digest), size, options)
 	return digest.formatETag(), err
 }
@@ -75,7 +75,7 @@ func (s *s3Store) putWholeObject(ctx context.Context, name string, content io.Re
 	if err != nil {
 		return "", err
 	}
-	_, err = s.client.PutObject(ctx, s.bucket, s.getKey(name), content, size, base64.StdEncoding.EncodeToString(digest.Sum(nil)), "", minio.PutObjectOptions{DisableContentSha256: true})
+	_, err = s.client.PutObject(ctx, s.bucket, s.getKey(name), content, size, base64.StdEncoding.EncodeToString(digest.Sum(nil)), "", minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: s.metadata})
 	return hex.EncodeToString(digest.Sum(nil)), err
 }
 

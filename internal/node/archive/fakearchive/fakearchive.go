@@ -19,6 +19,9 @@ var errUnavailable = errors.New("object store is unavailable")
 // Store is the bucket that the nodes of one simulation share. The zero value is empty.
 type Store struct {
 	Objects env.OrderedMap[record.SegmentKey, []protocol.Chunk]
+	// OwnUploads has the objects whose metadata names the simulated cluster.
+	OwnUploads env.OrderedMap[record.SegmentKey, bool]
+	Markers repair.OwnerMarkers
 	// IsUnavailable makes every request fail.
 	IsUnavailable bool
 	// UploadDuration is the time between reading a segment and storing its object.
@@ -61,6 +64,7 @@ func (a *archive) Upload(stream string, sealed record.Descriptor, done func(erro
 				return errors.Join(env.ErrNotStored, err)
 			}
 			a.Objects.Set(key, chunks)
+			a.OwnUploads.Set(key, true)
 			return nil
 		}, done)
 	})
@@ -119,4 +123,27 @@ func (a *archive) FindNextStream(previous string, done func(string, record.Descr
 		}
 		return nil
 	}, func(err error) { done(stream, first, err) })
+}
+
+func (a *archive) ListOwnerMarkers(done func(repair.OwnerMarkers, error)) {
+	var markers repair.OwnerMarkers
+	a.startRequest(func() error {
+		markers = a.Markers
+		return nil
+	}, func(err error) { done(markers, err) })
+}
+
+func (a *archive) SetOwnerMarker(exists bool, done func(error)) {
+	a.startRequest(func() error {
+		a.Markers.HasOwnMarker = exists
+		return nil
+	}, done)
+}
+
+func (a *archive) HasOwnClusterID(stream string, sealed record.Descriptor, done func(bool, error)) {
+	isOwn := false
+	a.startRequest(func() error {
+		isOwn, _ = a.OwnUploads.Get(record.SegmentKey{Stream: stream, ID: sealed.ID})
+		return nil
+	}, func(err error) { done(isOwn, err) })
 }

@@ -80,10 +80,13 @@ func Start(ctx context.Context, directory string) (_ *Server, err error) {
 	return s, nil
 }
 
-// ListObjects returns the names of all objects.
+// ListObjects returns the names of all objects but the markers of owners.
 func (s *Server) ListObjects(ctx context.Context) (names []string, err error) {
 	for object := range s.client.ListObjects(ctx, bucket, minio.ListObjectsOptions{Recursive: true}) {
-		names, err = append(names, object.Key), errors.Join(err, object.Err)
+		err = errors.Join(err, object.Err)
+		if !strings.Contains(object.Key, ".owner-") {
+			names = append(names, object.Key)
+		}
 	}
 	return names, err
 }
