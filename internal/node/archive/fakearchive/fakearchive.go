@@ -21,7 +21,7 @@ type Store struct {
 	Objects env.OrderedMap[record.SegmentKey, []protocol.Chunk]
 	// OwnUploads has the objects whose metadata names the simulated cluster.
 	OwnUploads env.OrderedMap[record.SegmentKey, bool]
-	Markers repair.OwnerMarkers
+	Markers    repair.OwnerMarkers
 	// IsUnavailable makes every request fail.
 	IsUnavailable bool
 	// UploadDuration is the time between reading a segment and storing its object.
