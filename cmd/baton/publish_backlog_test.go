@@ -46,3 +46,9 @@ func TestBacklogBehindLiveReadersIsNoWarning(t *testing.T) {
 	}
 	require.Empty(t, output.String())
 }
+
+func TestEndOfARecoveredSessionIsNoResume(t *testing.T) {
+	var output strings.Builder
+	printPublishEvents(&output, client.PublisherStatus{LastResume: client.ResumeEvent{Node: "ams/1"}}, client.PublisherStatus{})
+	require.Empty(t, output.String())
+}

@@ -89,7 +89,7 @@ func countWrappedRows(output io.Writer, line string) int {
 }
 
 func printPublishEvents(output io.Writer, previous, status client.PublisherStatus) {
-	if resume := status.LastResume; resume != previous.LastResume {
+	if resume := status.LastResume; resume != previous.LastResume && resume != (client.ResumeEvent{}) {
 		fmt.Fprintf(output, "publishing to %s (%s) at epoch %d from offset %d\n", resume.Node, resume.Endpoint.URL, resume.Epoch, resume.Offset)
 	}
 	if status.LastError != nil && classifyError(status.LastError) != classifyError(previous.LastError) {

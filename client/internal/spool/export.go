@@ -46,7 +46,7 @@ func (s *Spool) ExportAndClose() (Export, error) {
 	err := exporter.exportFiles()
 	if err != nil {
 		s.CloseFiles()
-		return Export{}, fmt.Errorf("export spool directory %q: %w", s.directory, err)
+		return Export{}, fmt.Errorf("export spool directory %q, which keeps its unacked bytes: %w", s.directory, err)
 	}
 	return exporter.result, s.Close(true)
 }
