@@ -51,6 +51,7 @@ type ChunkStore interface {
 	ReadHeaders(key record.SegmentKey, from, end protocol.Offset, maxCount int, done func([]protocol.ChunkHeader, error))
 	// FindEnd returns the end of the contiguous chunks that begin at start, or start if there are
 	// none. It excludes chunks known to be corrupt; with verify, it first reads them from the device and checks them.
+	// With ErrUnreadable, the chunks reach the returned end and may continue there.
 	FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error))
 	// FindEnds is FindEnd without verify for many segments. No other request waits behind it.
 	FindEnds(starts []SegmentStart, done func([]protocol.Offset, error))

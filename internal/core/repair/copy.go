@@ -58,7 +58,7 @@ func (r *replicaServer) copySegment(key record.SegmentKey, request *transferRequ
 	r.node.Chunks.FindEnd(key, sealed.Start, true, func(from protocol.Offset, err error) {
 		if errors.Is(err, env.ErrQueueFull) {
 			c.err = err
-		} else if err != nil { // New chunks replace the unreadable ones.
+		} else if err != nil && !errors.Is(err, env.ErrUnreadable) { // New chunks replace the unreadable ones.
 			from, c.needsVerification = sealed.Start, true
 		}
 		for ; from < sealed.End; from += stripeBytes {
@@ -194,7 +194,8 @@ func (c *stripe) appendPiece(chunks []protocol.Chunk, done func(error)) {
 		return
 	}
 	// An earlier attempt may have stored them beyond a gap, and a replaced chunk keeps its space.
-	c.node.Chunks.Read(c.key, chunks[0].Offset, next, int(next-chunks[0].Offset), func(stored []protocol.Chunk, _ error) {
+	// The page cache may have a chunk that is corrupt on the device.
+	c.node.Chunks.ReadUncached(c.key, chunks[0].Offset, next, int(next-chunks[0].Offset), func(stored []protocol.Chunk, _ error) {
 		if len(stored) >= len(chunks) {
 			done(nil)
 			return
@@ -226,6 +227,9 @@ func (c *segmentCopy) completeBatch() {
 	c.node.Chunks.FindEnd(c.key, c.sealed.Start, c.needsVerification, func(end protocol.Offset, err error) {
 		if errors.Is(c.err, errNoSource) && c.hasAddedChunks { // Another damaged copy may now continue from this one.
 			c.err = nil
+		}
+		if errors.Is(err, env.ErrUnreadable) { // It concerns only what follows end.
+			err = nil
 		}
 		err = cmp.Or(c.err, err)
 		if err == nil && end < c.sealed.End {

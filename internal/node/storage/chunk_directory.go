@@ -34,7 +34,7 @@ func openChunkDirectory(disk *disk) (*chunkDirectory, error) {
 	if err != nil {
 		return nil, err
 	}
-	corruptRecords, err := lru.New[location, struct{}](maxCorruptRecords)
+	corruptRecords, err := lru.New[location, damage](maxCorruptRecords)
 	if err != nil {
 		return nil, err
 	}

@@ -33,20 +33,25 @@ func openChunkStore(disk *disk) (*chunkStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	nextFile, err := recoverIndex(directory, index, start)
+	log, err := openDeletionLog(directory)
 	if err != nil {
 		return nil, errors.Join(err, index.Close())
 	}
-	writer := newChunkWriter(directory, index, nextFile)
-	reclaimer := newReclaimer(writer)
-	index.onCorruption, directory.onDamagedFile = reclaimer.requestRebuild, writer.closeFileIfActive
+	nextFile, err := recoverIndex(directory, index, log, start)
+	if err != nil {
+		return nil, errors.Join(err, index.Close())
+	}
 	newPool := func(maxWorkers int) *workerPool {
 		return &workerPool{tasks: disk.tasks, maxWorkers: maxWorkers, maxJobs: maxQueuedRequests}
 	}
-	return &chunkStore{
-		chunkDirectory: directory, index: index, writer: writer, reclaimer: reclaimer,
+	s := &chunkStore{
+		chunkDirectory: directory, index: index, writer: newChunkWriter(directory, index, nextFile),
 		lookups: newPool(4), reads: newPool(16), verifications: newPool(4), audits: newPool(4), listings: newPool(2),
-	}, nil
+	}
+	s.reclaimer = newReclaimer(s, log)
+	index.onCorruption, index.onReplacedEntry = s.reclaimer.requestRebuild, s.reclaimer.removeIfDamaged
+	directory.onDamagedFile, s.writer.onNewCandidate = s.writer.closeFileIfActive, s.reclaimer.scheduleRound
+	return s, nil
 }
 
 // Close saves the checkpoint, so that the next start scans nothing.
@@ -91,7 +96,13 @@ func (s *chunkStore) FindEnd(key record.SegmentKey, start protocol.Offset, verif
 	if verify {
 		pool, find = s.verifications, s.findVerifiedEnd
 	}
-	submitQuery(s.index, pool, done, func() (protocol.Offset, error) { return find(key, start) })
+	submitQuery(s.index, pool, done, func() (protocol.Offset, error) {
+		end, err := find(key, start)
+		if err == nil {
+			err = s.checkEndIsCertain(key, end)
+		}
+		return end, err
+	})
 }
 
 func (s *chunkStore) FindEnds(starts []env.SegmentStart, done func([]protocol.Offset, error)) {

@@ -4,30 +4,28 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
-// minCompactionGainBytes is the least unused space for which a file is rewritten.
-const minCompactionGainBytes = 64 << 10
-
-// compactionWriteBytes is the size of each synced write of a compaction, so that the sync of a
-// live append never waits behind a large writeback.
-const compactionWriteBytes = 1 << 20
-
-// headroomDivisor limits the space that postponed compactions hold to an eighth of the disk's headroom.
-const headroomDivisor = 8
-
-// postponedCompaction waits for further deletions, which usually leave nothing to copy.
-type postponedCompaction struct {
-	dueAt     time.Time
-	gainBytes int64
-}
+// A compaction moves records to a new generation of their file. In that output each segment starts a
+// block, so holes alone erase it, and no record is moved twice.
+const (
+	// compactionWriteBytes is the size of each synced write of a compaction, so that the sync of a
+	// live append never waits behind a large writeback.
+	compactionWriteBytes = 1 << 20
+	// A file has at most maxPartialOutputs outputs that take only some of its records, and the padding of
+	// each is at most a 32nd of the file's live bytes, or minPaddingLimitBytes.
+	maxPartialOutputs    = 16
+	paddingDivisor       = 32
+	minPaddingLimitBytes = 64 << 10
+)
 
 // relocation is a record that a compaction copied to newPosition in its output.
 type relocation struct {
@@ -35,192 +33,144 @@ type relocation struct {
 	newPosition int64
 }
 
-// reclaimFiles removes each candidate file that has no live record, and compacts each one in which
-// live records use less than half of the allocated space. Holes free most of a large chunk, so
-// compaction mainly serves small chunks. It copies fewer bytes than it frees, and is postponed first.
-func (r *reclaimer) reclaimFiles() error {
-	for from := fileID(0); !r.tasks.isStopped(); {
-		err := r.index.checkComplete()
-		if err != nil {
-			return err
+// countOutputBytes returns the space that headers take in an output.
+func countOutputBytes(headers []recordHeader) (byteCount int64) {
+	segmentBytes := map[record.SegmentKey]int64{}
+	for _, header := range headers {
+		segmentBytes[header.key] += header.countRecordBytes()
+	}
+	for _, size := range segmentBytes {
+		byteCount += roundUpToBlock(size)
+	}
+	return byteCount
+}
+
+// prefersWholeFile reports whether to move all live records, and not only selected.
+func (e *fileErasure) prefersWholeFile(selected []recordHeader) bool {
+	liveBytes, selectedBytes := countTotalBytes(e.live), countTotalBytes(selected)
+	output, _ := e.selectOutput() // The move reports an error.
+	return !e.isFull.Load() && (2*selectedBytes >= liveBytes || output-e.file > maxPartialOutputs ||
+		countOutputBytes(selected)-selectedBytes > max(liveBytes/paddingDivisor, minPaddingLimitBytes))
+}
+
+// selectOutput returns the next unused generation of the file.
+func (e *fileErasure) selectOutput() (fileID, error) {
+	const maxGeneration = 1<<generationBits - 2
+	first, generation := e.file>>generationBits<<generationBits, e.file%(1<<generationBits)
+	for step := range fileID(maxGeneration) {
+		output := first + 1 + (generation+step)%maxGeneration
+		isUsed, err := e.index.hasFile(output)
+		if err != nil || !isUsed && e.pending[output] == nil {
+			return output, err
 		}
-		file, exists, err := r.index.findCandidate(from)
-		if err != nil || !exists {
-			return err
-		}
-		// A compaction that lacks space must not keep later files from being removed.
-		err = r.examineCandidate(file)
-		switch {
-		case errors.Is(err, env.ErrDiskFull):
-			r.hasDeferredWork.Store(true)
-		case errors.Is(err, errUnreadableFile): // It can be neither compacted nor removed.
-			err := r.index.removeFileKeys(file, candidatePrefix)
+	}
+	return 0, fmt.Errorf("all %d generations of file %x are in use", maxGeneration, e.file)
+}
+
+// moveRecords takes the records of selected out of the file, except the damaged ones. It drops replaced ones,
+// because a move would raise their locations above those of their replacements.
+func (e *fileErasure) moveRecords(selected []recordHeader) error {
+	slices.SortFunc(selected, func(a, b recordHeader) int { return cmp.Or(a.key.Compare(b.key), cmp.Compare(a.Offset, b.Offset)) })
+	replaced, err := e.index.selectReplaced(selected)
+	if err == nil && len(replaced) > 0 {
+		err = e.index.removeEntries(replaced)
+	}
+	if err != nil {
+		return err
+	}
+	isReplaced := e.releaseRecords(replaced)
+	selected = slices.DeleteFunc(selected, func(header recordHeader) bool {
+		return isReplaced[header.location.position] || e.isDamaged[header.location.position]
+	})
+	if len(selected) == 0 {
+		return nil
+	}
+	err = e.writeOutput(selected)
+	if err == nil {
+		e.releaseRecords(selected)
+	}
+	return err
+}
+
+// releaseRecords follows the removal of the entries of headers, and returns their positions.
+func (e *fileErasure) releaseRecords(headers []recordHeader) (isReleased map[int64]bool) {
+	isReleased = map[int64]bool{}
+	for _, header := range headers {
+		isReleased[header.location.position] = true
+		delete(e.isDamaged, header.location.position)
+		e.scan.strayBlocks.addExtent(header.getExtent())
+	}
+	e.live = slices.DeleteFunc(e.live, func(header recordHeader) bool { return isReleased[header.location.position] })
+	return isReleased
+}
+
+func (e *fileErasure) writeOutput(headers []recordHeader) error {
+	output, outputErr := e.selectOutput()
+	usage, usageErr := e.files.GetDiskUsage(e.Directory)
+	err := cmp.Or(outputErr, usageErr)
+	if err != nil {
+		return err
+	}
+	// It may use the reserve, but leaves the databases what they need to open.
+	if neededBytes := countOutputBytes(headers); int64(usage.AvailBytes) < neededBytes+min(ballastBytes, int64(usage.TotalBytes/64)) {
+		return fmt.Errorf("%w: available_bytes=%d, needed_bytes=%d", env.ErrDiskFull, usage.AvailBytes, neededBytes)
+	}
+	defer func() { _ = e.files.Remove(e.getTemporaryPath()) }()
+	relocations, err := e.copyRecords(headers, output)
+	if err != nil {
+		return err
+	}
+	// After a crash, the output is a candidate that no recovery indexes: the checkpoint that passed it is durable too.
+	err = cmp.Or(e.index.update(func(batch *indexBatch) { batch.addCandidate(output) }), e.failOnError(e.index.Flush()))
+	if err != nil {
+		return err
+	}
+	err = cmp.Or(e.files.Rename(e.getTemporaryPath(), e.getFilePath(output)), e.syncDirectory(e.path))
+	if err != nil {
+		return e.classifyError(err)
+	}
+	e.forgetFile(output)
+	for len(relocations) > 0 && err == nil {
+		count := min(len(relocations), indexPageEntries)
+		err = e.index.moveEntries(relocations[:count], e.file, output, count == len(relocations))
+		relocations = relocations[count:]
+	}
+	return err
+}
+
+// copyRecords writes headers, which are ordered by segment, to the temporary file, and syncs it. It copies only verified records.
+func (e *fileErasure) copyRecords(headers []recordHeader, output fileID) (relocations []relocation, err error) {
+	reader := recordReader{store: e.store, pending: headers}
+	defer reader.closeFile()
+	err = e.modifyFile(e.getTemporaryPath(), e.classifyError, func(file writableFile) error {
+		writer := bufio.NewWriterSize(io.NewOffsetWriter(syncingWriter{e.disk, file}, 0), compactionWriteBytes)
+		var buffer []byte
+		var position int64
+		for index, header := range headers {
+			if e.tasks.isStopped() {
+				return fs.ErrClosed
+			}
+			buffer = slices.Grow(buffer, int(header.countRecordBytes()))
+			payload, err := reader.readPayload(header, buffer[:header.countRecordBytes()])
 			if err != nil {
 				return err
 			}
-		case err != nil:
-			return err
-		}
-		from = file + 1
-	}
-	return nil
-}
-
-func (r *reclaimer) examineCandidate(file fileID) error {
-	if r.remainsPostponed(file) {
-		return nil
-	}
-	return r.reclaimFile(file, r.cancelPostponement(file))
-}
-
-func (r *reclaimer) reclaimFile(file fileID, wasPostponed bool) error {
-	isActive := uint64(file) >= r.writer.activeFileID.Load() // if not, liveBytes is final
-	liveBytes, indexErr := r.index.countLiveBytes(file)
-	allocatedBytes, statErr := r.files.GetAllocatedBytes(r.getFilePath(file))
-	err := cmp.Or(r.getFailure(), indexErr, r.checkOpenError(file, ignoreError(statErr, fs.ErrNotExist)))
-	if err != nil {
-		return err
-	}
-	switch {
-	case liveBytes > 0 && (allocatedBytes-liveBytes < max(liveBytes, minCompactionGainBytes) || r.isFileDamaged(file)):
-		return r.index.removeFileKeys(file, candidatePrefix)
-	case liveBytes > 0 && !wasPostponed:
-		r.postponeCompaction(file, allocatedBytes-liveBytes)
-		return r.examineCandidate(file)
-	case isActive:
-		err := r.closeActiveFile(r.getFailure)
-		if err != nil {
-			return err
-		}
-		return r.reclaimFile(file, wasPostponed)
-	case liveBytes == 0:
-		return r.removeEmptyFile(file)
-	case r.hasDeletionEndingIn(file):
-		return nil // The end of that deletion is a position in this file. Its round compacts the file.
-	}
-	return r.compactFile(file, liveBytes)
-}
-
-func (r *reclaimer) postponeCompaction(file fileID, gainBytes int64) {
-	r.postponed[file] = postponedCompaction{time.Now().Add(r.limits.compactionDelay), gainBytes}
-	r.postponedBytes += gainBytes
-}
-
-func (r *reclaimer) cancelPostponement(file fileID) (wasPostponed bool) {
-	compaction, wasPostponed := r.postponed[file]
-	r.postponedBytes -= compaction.gainBytes
-	delete(r.postponed, file)
-	return wasPostponed
-}
-
-// remainsPostponed is false for every file while too much space is held. The oldest files, which
-// have the fewest live records, are examined and thus compacted first.
-func (r *reclaimer) remainsPostponed(file fileID) bool {
-	return time.Now().Before(r.postponed[file].dueAt) && r.postponedBytes <= r.headroomBytes.Load()/headroomDivisor
-}
-
-func (r *reclaimer) hasDeletionEndingIn(file fileID) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.ContainsFunc(r.queue, func(queued deletion) bool { return queued.end.file == file })
-}
-
-// closeActiveFile closes the active file, and then runs action while the writer is paused.
-func (r *reclaimer) closeActiveFile(action func() error) error {
-	result := make(chan error, 1)
-	r.writer.submitRequest(writeRequest{onFileClosed: func() { result <- action() }})
-	select {
-	case err := <-result:
-		return err
-	case <-r.tasks.stopped:
-		return fs.ErrClosed
-	}
-}
-
-func (r *reclaimer) removeEmptyFile(file fileID) error {
-	hasOutput, err := r.index.hasFile(file + 1)
-	err = cmp.Or(err, r.index.syncRemovals())
-	if err != nil {
-		return err
-	}
-	if !hasOutput {
-		// A crash may have interrupted a compaction before it indexed its output.
-		err = r.removeFile(file + 1)
-	}
-	err = cmp.Or(err, r.removeFile(file))
-	if err != nil {
-		return err
-	}
-	return r.index.removeFileKeys(file, candidatePrefix, indexedBytesPrefix, removedBytesPrefix)
-}
-
-func (r *reclaimer) compactFile(input fileID, liveBytes int64) error {
-	output := input + 1
-	hasOutput, err := r.index.hasFile(output)
-	// Recovery must not index the output, so the checkpoint that passed it has to be durable.
-	err = cmp.Or(err, r.failOnError(r.index.Flush()))
-	if err != nil {
-		return err
-	}
-	if hasOutput {
-		// A crash left live records in both files. The input stays until they are deleted.
-		return r.index.removeFileKeys(input, candidatePrefix)
-	}
-	defer func() { _ = r.files.Remove(r.getTemporaryPath()) }()
-	relocations, copiedBytes, err := r.copyLiveRecords(input, output)
-	if err != nil {
-		return err
-	}
-	if copiedBytes != liveBytes {
-		// A live record has a damaged header. The file stays until that segment is deleted.
-		positions := map[int64]bool{}
-		for _, copied := range relocations {
-			positions[copied.header.location.position] = true
-		}
-		return cmp.Or(reportMissingRecords(r.chunkDirectory, r.index, input, positions), r.index.removeFileKeys(input, candidatePrefix))
-	}
-	err = cmp.Or(r.files.Rename(r.getTemporaryPath(), r.getFilePath(output)), r.syncDirectory(r.path))
-	if err != nil {
-		return r.classifyError(err)
-	}
-	// Later records move first, so a replaced copy never has a higher location than the current one.
-	slices.Reverse(relocations)
-	for page := range slices.Chunk(relocations, indexPageEntries) {
-		err := r.index.moveEntries(page, input, output)
-		if err != nil {
-			return err
-		}
-	}
-	return r.removeEmptyFile(input)
-}
-
-// copyLiveRecords copies the records of input that have an index entry to the temporary file, and
-// syncs it. A corrupt payload keeps its CRC, and so stays detectable.
-func (r *reclaimer) copyLiveRecords(input, output fileID) (relocations []relocation, copiedBytes int64, err error) {
-	err = r.modifyFile(r.getTemporaryPath(), r.classifyError, func(file writableFile) error {
-		writer := bufio.NewWriterSize(io.NewOffsetWriter(syncingWriter{r.disk, file}, 0), compactionWriteBytes)
-		_, err := r.scanFile(location{file: input}, func(scanned scannedRecord) error {
-			if r.tasks.isStopped() {
-				return fs.ErrClosed
+			if index > 0 && header.key != headers[index-1].key {
+				count, _ := writer.Write(zeroBlock[:roundUpToBlock(position)-position]) // The next call returns any error.
+				position += int64(count)
 			}
-			header := scanned.recordHeader
-			isLive, err := r.index.hasEntry(header)
-			if !isLive {
+			relocations = append(relocations, relocation{header, position})
+			header.location = location{output, position}
+			// The whole file is synced before it gets its name.
+			count, err := writer.Write(e.marker.appendRecord(writer.AvailableBuffer(), header, math.MaxUint32, payload))
+			if err != nil {
 				return err
 			}
-			if scanned.decodePayload(scanned.data) == nil {
-				r.reportCorruption(header.location, new(header.key), "payload fails its checksum")
-			}
-			relocations = append(relocations, relocation{header, copiedBytes})
-			header.location = location{output, copiedBytes}
-			// The whole file is synced before it gets its name.
-			count, err := writer.Write(r.marker.appendRecord(writer.AvailableBuffer(), header, math.MaxUint32, scanned.data[header.getPayloadIndex():]))
-			copiedBytes += int64(count)
-			return err
-		})
-		return cmp.Or(err, writer.Flush())
+			position += int64(count)
+		}
+		return errors.Join(writer.Flush(), file.DropCachedPages())
 	})
-	return relocations, copiedBytes, err
+	return relocations, err
 }
 
 // syncingWriter syncs after each write. Lack of space is not fatal, because the file is temporary.

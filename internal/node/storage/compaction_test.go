@@ -29,7 +29,7 @@ func TestRecordsThatExpireSoonAreNotCopied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, files, _ := openSparseStore(t)
 		for _, stream := range []string{"1", "0"} {
-			time.Sleep(defaultLimits.compactionDelay - time.Minute)
+			time.Sleep((defaultLimits.compactionDelay - time.Minute) / 2)
 			require.NoError(t, <-store.startDelete(newKey(stream)))
 		}
 		require.Empty(t, findFiles(t, files, "/data", chunkFileSuffix))

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/covey-live/baton/internal/core/env"
@@ -24,12 +23,22 @@ const fileCheckInterval = time.Second
 
 var errUnreadableFile = fmt.Errorf("chunk file cannot be opened: %w", env.ErrCorrupt)
 
+// damage describes a record or a file that could not be read.
+type damage struct {
+	// header is that of a record, if it is known. readableLength is that of a file.
+	header         *recordHeader
+	readableLength int64
+	// isIOError says that the cause may pass. A record is then read again at retryAt.
+	isIOError        bool
+	foundAt, retryAt time.Time
+}
+
 // knownDamage is what this boot has found corrupt or missing. It is not stored, because a read error may pass.
 type knownDamage struct {
-	corruptRecords *lru.Cache[location, struct{}]
-	// readableLengths has the files that are missing, unreadable or truncated. It is replaced under lengthMutex.
-	readableLengths atomic.Pointer[map[fileID]int64]
-	lengthMutex     sync.Mutex
+	corruptRecords *lru.Cache[location, damage]
+	// damagedFiles has the files that are missing, unreadable or truncated. It is replaced under fileMutex.
+	damagedFiles atomic.Pointer[map[fileID]damage]
+	fileMutex    sync.Mutex
 	// onDamagedFile is called, without blocking, for each file that is added after start-up.
 	onDamagedFile func(fileID)
 
@@ -47,7 +56,7 @@ func (s *chunkStore) WatchDamage(previous env.ChunkPosition, observer func(*reco
 		observer(key)
 	}
 	s.unreported = nil
-	s.tasks.start(func() { monitorFileLengths(s.chunkDirectory, s.index) })
+	s.tasks.start(s.monitorFiles)
 }
 
 // notifyDamage must not be called in an event. key is nil if the segments are unknown.
@@ -69,22 +78,27 @@ func (d *chunkDirectory) notifyDamage(key *record.SegmentKey) {
 	}
 }
 
-// reportCorruption records a corrupt record. key is nil if its header is unreadable.
-func (d *chunkDirectory) reportCorruption(source location, key *record.SegmentKey, cause string) {
-	if isKnown, _ := d.corruptRecords.ContainsOrAdd(source, struct{}{}); !isKnown {
-		d.logCorruption(source, cause)
-		d.notifyDamage(key)
+// reportCorruption records a corrupt record. header is nil if it is unreadable.
+func (d *chunkDirectory) reportCorruption(source location, header *recordHeader, cause error) {
+	if isKnown, _ := d.corruptRecords.ContainsOrAdd(source, damage{header: header, isIOError: isIOError(cause), foundAt: time.Now()}); isKnown {
+		return
+	}
+	d.logCorruption(source, cause)
+	if header == nil {
+		d.notifyDamage(nil)
+	} else {
+		d.notifyDamage(new(header.key))
 	}
 }
 
-func (d *chunkDirectory) logCorruption(source location, cause string) {
+func (d *chunkDirectory) logCorruption(source location, cause error) {
 	d.corruptionCount.Inc()
-	d.Logger.Error("chunk file is corrupt", "path", d.getFilePath(source.file), "position", source.position, "cause", cause)
+	d.Logger.Error("chunk file is corrupt", "path", d.getFilePath(source.file), "position", source.position, "cause", cause.Error())
 }
 
 // reportDamagedFile records that the file of end is unreadable from that position on.
-func (d *chunkDirectory) reportDamagedFile(end location, cause string) {
-	isLowered := d.lowerReadableLength(end)
+func (d *chunkDirectory) reportDamagedFile(end location, cause error) {
+	isLowered := d.lowerReadableLength(end, isIOError(cause))
 	if !isLowered {
 		return
 	}
@@ -95,32 +109,40 @@ func (d *chunkDirectory) reportDamagedFile(end location, cause string) {
 	d.notifyDamage(nil)
 }
 
-func (d *knownDamage) lowerReadableLength(end location) (isLowered bool) {
-	d.lengthMutex.Lock()
-	defer d.lengthMutex.Unlock()
-	lengths := maps.Clone(*d.readableLengths.Load())
-	if length, found := lengths[end.file]; found && length <= end.position {
+func (d *knownDamage) lowerReadableLength(end location, isIOError bool) (isLowered bool) {
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	files := maps.Clone(*d.damagedFiles.Load())
+	if known, found := files[end.file]; found && known.readableLength <= end.position {
 		return false
 	}
-	lengths[end.file] = end.position
-	d.readableLengths.Store(&lengths)
+	files[end.file] = damage{readableLength: end.position, isIOError: isIOError, foundAt: time.Now()}
+	d.damagedFiles.Store(&files)
 	return true
 }
 
 func (d *knownDamage) clearDamagedFiles() {
-	d.lengthMutex.Lock()
-	defer d.lengthMutex.Unlock()
-	d.readableLengths.Store(&map[fileID]int64{})
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	d.damagedFiles.Store(&map[fileID]damage{})
 }
 
 func (d *knownDamage) isFileDamaged(file fileID) bool {
-	_, found := (*d.readableLengths.Load())[file]
+	_, found := (*d.damagedFiles.Load())[file]
 	return found
 }
 
+func (d *knownDamage) findDamage(header recordHeader) (known damage, isKnown bool) {
+	known, isKnown = (*d.damagedFiles.Load())[header.location.file]
+	if isKnown && header.getEndPosition() > known.readableLength {
+		return known, true
+	}
+	return d.corruptRecords.Peek(header.location)
+}
+
 func (d *knownDamage) isKnownCorrupt(header recordHeader) bool {
-	length, found := (*d.readableLengths.Load())[header.location.file]
-	return found && header.getEndPosition() > length || d.corruptRecords.Contains(header.location)
+	_, isKnown := d.findDamage(header)
+	return isKnown
 }
 
 // checkOpenError converts the error of opening or examining a file that has records. Damage costs only that file.
@@ -128,21 +150,26 @@ func (d *chunkDirectory) checkOpenError(file fileID, err error) error {
 	if err == nil || isEnvironmentError(err) {
 		return markRefusal(err)
 	}
-	d.reportDamagedFile(location{file: file}, err.Error())
+	d.reportDamagedFile(location{file: file}, err)
 	return errors.Join(errUnreadableFile, err)
 }
 
 // checkFileLengths finds the files with live records that are missing, or shorter than the index says.
-func checkFileLengths(directory *chunkDirectory, index *chunkIndex) error {
-	ends, err := index.listIndexedEnds()
+// It returns those that are longer.
+func checkFileLengths(directory *chunkDirectory, index *chunkIndex) (longFiles []fileID, err error) {
+	summaries, err := index.listSummaries()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var totalBytes int64
-	for _, end := range ends {
+	for _, summary := range summaries {
+		end := location{summary.file, max(summary.indexedBytes, summary.end)}
 		totalBytes += end.position
 		info, statErr := directory.files.Stat(directory.getFilePath(end.file))
 		if statErr == nil && info.Size() >= end.position {
+			if summary.end > 0 && info.Size() > roundUpToBlock(summary.end) {
+				longFiles = append(longFiles, end.file)
+			}
 			continue
 		}
 		liveBytes, countErr := index.countLiveBytes(end.file)
@@ -150,62 +177,34 @@ func checkFileLengths(directory *chunkDirectory, index *chunkIndex) error {
 		err = cmp.Or(countErr, err)
 		switch {
 		case err != nil:
-			return err
+			return nil, err
 		case liveBytes == 0 || !isIndexed:
 		case statErr == nil:
-			directory.reportDamagedFile(location{end.file, info.Size()}, fmt.Sprintf("file is truncated: expected at least %d bytes", end.position))
+			directory.reportDamagedFile(location{end.file, info.Size()}, fmt.Errorf("file is truncated: expected at least %d bytes", end.position))
 		case !errors.Is(directory.checkOpenError(end.file, statErr), errUnreadableFile):
-			return statErr
+			return nil, statErr
 		}
 	}
 	directory.chunkFileBytes.Store(totalBytes)
-	return nil
+	return longFiles, nil
 }
 
-// monitorFileLengths finds a file that is removed or truncated while no one reads it. An audit would
-// report its copies complete.
-func monitorFileLengths(directory *chunkDirectory, index *chunkIndex) {
-	const pauseFactor = 100 // It limits the checks to 1% of the time.
-	for pause := fileCheckInterval; directory.tasks.sleep(pause); {
-		if start := time.Now(); directory.isOpen.Load() && index.checkComplete() == nil {
-			_, _ = runQuery(index, func() (any, error) { return nil, checkFileLengths(directory, index) })
-			pause = max(fileCheckInterval, min(pauseFactor*time.Since(start), time.Minute))
+// monitorFiles finds a file that is removed or truncated while no one reads it, whose copies an audit would
+// report complete. It also finds what has become readable again.
+func (s *chunkStore) monitorFiles() {
+	const pauseFactor = 100 // It limits the checks of lengths to 1% of the time.
+	for dueAt := time.Now(); s.tasks.sleep(fileCheckInterval); {
+		if !s.isOpen.Load() || s.index.checkComplete() != nil {
+			continue
 		}
-	}
-}
-
-// verifyFile reports the records that a closed file has lost, although it may have its length.
-func verifyFile(directory *chunkDirectory, index *chunkIndex, file fileID) {
-	positions := map[int64]bool{}
-	_, err := directory.scanFile(location{file: file}, func(scanned scannedRecord) error {
-		positions[scanned.location.position] = scanned.decodePayload(scanned.data) != nil
-		return nil
-	})
-	if err == nil {
-		_, err = runQuery(index, func() (any, error) { return nil, reportMissingRecords(directory, index, file, positions) })
-	}
-	if err != nil {
-		directory.Logger.Warn("a truncated chunk file is left to the scrubber", "path", directory.getFilePath(file), "error", err)
-	}
-}
-
-// reportMissingRecords reports the entries in file that are not among the positions that a scan found. It reads the whole index.
-func reportMissingRecords(directory *chunkDirectory, index *chunkIndex, file fileID, positions map[int64]bool) error {
-	for after := (record.SegmentKey{}); !directory.tasks.isStopped(); {
-		keys, err := index.listSegments(after, 1)
-		if err != nil || len(keys) == 0 {
-			return err
-		}
-		after = keys[0]
-		err = index.visitEntries(after, (*pebble.Iterator).First, func(header recordHeader) bool {
-			if header.location.file == file && !positions[header.location.position] {
-				directory.reportCorruption(header.location, &header.key, "record fails its checksum")
+		_, _ = runQuery(s.index, func() ([]fileID, error) {
+			s.recheckDamage()
+			start := time.Now()
+			if start.Before(dueAt) {
+				return nil, nil
 			}
-			return true
+			defer func() { dueAt = time.Now().Add(min(pauseFactor*time.Since(start), time.Minute)) }()
+			return checkFileLengths(s.chunkDirectory, s.index)
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
 }

@@ -396,3 +396,47 @@ func TestTruncationDuringAWriteIsFoundWithoutARead(t *testing.T) {
 		require.EqualValues(t, 100, store.findEnd(newKey(stream), 0, true))
 	}
 }
+
+func TestRepairedFileIsNotReportedAgain(t *testing.T) {
+	for name, keptBytes := range map[string]int{"removed": -1, "truncated": 12_000} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				files, key, chunks := newFaultFS(), newKey("a"), generateChunks(1, 0, 4, 9000)
+				store := openErasureStore(t, files)
+				require.NoError(t, <-store.startAppend(key, chunks))
+				require.NoError(t, store.Close())
+				if path := findFiles(t, files, "/data", chunkFileSuffix)[0]; keptBytes < 0 {
+					require.NoError(t, files.Remove(path))
+				} else {
+					overwriteFile(t, files, path, func(data []byte) []byte { return data[:keptBytes] })
+				}
+				store = openErasureStore(t, files)
+				require.NoError(t, <-store.startAppend(key, chunks[store.findEnd(key, 0, false)/9000:]))
+				require.Equal(t, chunks[3].End(), store.findEnd(key, 0, false))
+				time.Sleep(2 * defaultLimits.deletionInterval)
+				require.NoError(t, store.Close())
+				store = openErasureStore(t, files)
+				require.Empty(t, store.watchDamage(0)())
+				require.Zero(t, store.readMetric("baton_disk_corruptions_total"))
+				store.requireChunks(key, chunks)
+			})
+		})
+	}
+}
+
+func TestEarlierPreallocatedStateOfAFileIsFoundWithoutARead(t *testing.T) {
+	config, chunks := Config{Directory: t.TempDir(), BufferedIO: true}, generateChunks(1, 0, 1, 100)
+	store := openConfiguredStore(t, realFiles, config, defaultLimits)
+	require.NoError(t, <-store.startAppend(newKey("kept"), chunks))
+	path := findFiles(t, realFiles, config.Directory, chunkFileSuffix)[0]
+	backup, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, <-store.startAppend(newKey("lost"), chunks))
+	require.NoError(t, store.Close())
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+	store = openConfiguredStore(t, realFiles, config, defaultLimits)
+	listReports := store.watchDamage(0)
+	require.Eventually(t, func() bool { return len(listReports()) > 0 }, time.Minute, time.Millisecond)
+	require.Zero(t, store.findEnd(newKey("lost"), 0, false))
+	store.requireChunks(newKey("kept"), chunks)
+}

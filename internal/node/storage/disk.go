@@ -60,7 +60,7 @@ func newDisk(config Config, files fileSystem, limits limits) *disk {
 	tasks := &taskGroup{stopped: make(chan struct{})}
 	metrics := promauto.With(config.Registerer)
 	d := &disk{
-		Config: config, files: retryingFS{files}, limits: limits, tasks: tasks, stalls: stallDetector{pendingCounts: map[int]int{}},
+		Config: config, files: retryingFS{files, limits.readRetryUnit}, limits: limits, tasks: tasks, stalls: stallDetector{pendingCounts: map[int]int{}},
 		// A refusal does no I/O, so this queue drains as fast as events can fill it.
 		refusals:        workerPool{tasks: tasks, maxWorkers: 1, maxJobs: math.MaxInt},
 		writtenBytes:    metrics.NewCounter(prometheus.CounterOpts{Name: "baton_disk_written_bytes_total", Help: "Bytes written to chunk files, the index and the registers."}),
@@ -181,10 +181,11 @@ func (d *disk) checkSpace(neededBytes int64) error {
 }
 
 // startSpaceMonitor keeps isFull and the stall detector current, and calls onPoll after each poll.
-func (d *disk) startSpaceMonitor(onPoll func(hasSpace bool)) {
+func (d *disk) startSpaceMonitor(onPoll func()) {
 	hasBallast := false
 	pollSpace := func() {
-		onPoll(d.checkSpace(0) == nil)
+		_ = d.checkSpace(0) // Appends report the error.
+		onPoll()
 		hasBallast = hasBallast || d.allocateBallast()
 	}
 	d.isOpen.Store(true)

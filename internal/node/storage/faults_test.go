@@ -283,7 +283,7 @@ func TestCrashAtEveryStepOfDeletionAndCompaction(t *testing.T) {
 func TestReadRepeatsLookupAfterConcurrentDeletion(t *testing.T) {
 	t.Parallel()
 	files := newFaultFS()
-	store := openTestStore(t, files)
+	store := openConfiguredStore(t, files, Config{}, defaultLimits) // It postpones the erasure, which reads the file.
 	appendInterleaved(store, 2, 2, 20_000)
 	gate := blockOperation(t, files, "read", chunkFileSuffix)
 	result := store.startRequest(func(done func(error)) {

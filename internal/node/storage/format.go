@@ -43,11 +43,11 @@ const (
 
 type recordMarker [markerBytes]byte
 
-// fileID names a chunk file. The low generationBits count the compactions of the file, and the
-// others are its sequence number, so a compaction keeps the order of all records.
+// fileID names a chunk file. The low generationBits are 0 except in the outputs of its compactions, and the
+// others are its sequence number, so a compaction keeps its records below all later appends.
 type fileID uint64
 
-// generationBits is ample, because each compaction at least halves a file.
+// generationBits is ample, because a file has about maxPartialOutputs outputs at most.
 const generationBits = 8
 
 // getSuccessor returns the ID of the file that the writer creates after id.
@@ -96,6 +96,8 @@ func countAppendBytes(key record.SegmentKey, chunks []protocol.Chunk) (byteCount
 }
 
 func (h recordHeader) getEndPosition() int64 { return h.location.position + h.countRecordBytes() }
+
+func (h recordHeader) getExtent() extent { return extent{h.location.position, h.getEndPosition()} }
 
 func roundUpToBlock(position int64) int64   { return roundDownToBlock(position + blockBytes - 1) }
 func roundDownToBlock(position int64) int64 { return position &^ (blockBytes - 1) }

@@ -22,7 +22,7 @@ func appendTestRecord(data []byte, chunk protocol.Chunk) []byte {
 }
 
 func scanIntactChunks(t *testing.T, file io.ReaderAt, fileBytes int) (chunks []protocol.Chunk) {
-	window := &fileWindow{file: file, fileBytes: int64(fileBytes), buffer: make([]byte, min(fileBytes, scanWindowBytes))}
+	window := newFileWindow(file, 0, int64(fileBytes))
 	require.NoError(t, testMarker.scanRecords(testFileID, window, func(scanned scannedRecord) error {
 		if payload := scanned.decodePayload(scanned.data); payload != nil {
 			chunks = append(chunks, protocol.Chunk{ChunkHeader: scanned.ChunkHeader, Payload: slices.Clone(payload)})

@@ -20,7 +20,7 @@ import (
 
 var (
 	realFiles  = osFileSystem{vfs.Default}
-	testLimits = limits{fileBytes: 512 << 10, appendQueueBytes: 64 << 20, registerQueueBytes: 4 << 20, rebuildWaitTimeout: time.Minute}
+	testLimits = limits{fileBytes: 512 << 10, appendQueueBytes: 64 << 20, registerQueueBytes: 4 << 20, rebuildWaitTimeout: time.Minute, erasureTimeSlice: time.Hour}
 )
 
 // testStore offers the operations of a Store as blocking calls.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -24,13 +25,14 @@ const (
 	// stream, 0, segment ID, offset, location -> chunk header without its offset. Of several
 	// entries at one offset, the one with the highest location is current.
 	entryPrefix = 'e'
-	// file -> total size of the records that were indexed in the file, and the end of the last.
-	// Earlier releases neither write nor read that end.
+	// file -> a fileSummary.
 	indexedBytesPrefix = 'i'
-	// file -> total size of the records whose entries were removed.
+	// file -> total size of the records whose entries were removed since the file's last erasure.
 	removedBytesPrefix = 'r'
-	// file -> empty. The reclaimer has to examine the file.
+	// file -> empty. The reclaimer has to erase the file.
 	candidatePrefix = 'q'
+	// file -> the Unix time at which a scan could not read all of it. It may have live records without entries.
+	incompletePrefix = 'u'
 	// -> the checkpoint, below which all records are indexed.
 	checkpointPrefix = 'p'
 	// -> the number of calls of syncRemovals.
@@ -55,6 +57,8 @@ type chunkIndex struct {
 	rebuild atomic.Pointer[indexRebuild]
 	// queryMutex is held shared by each query, and exclusively to replace the database.
 	queryMutex sync.RWMutex
+	// onReplacedEntry is called, without blocking, when a query passes an entry that is not current.
+	onReplacedEntry func(recordHeader)
 
 	// Owned by the reclaimer.
 	syncCount           uint64
@@ -161,27 +165,6 @@ func (b *indexBatch) setCheckpoint(next checkpoint) {
 	b.setValue([]byte{checkpointPrefix}, binary.AppendUvarint(appendLocation(nil, next.location), next.indexedBytes))
 }
 
-func (b *indexBatch) setIndexedBytes(end location, byteCount uint64) {
-	b.setValue(encodeFileKey(indexedBytesPrefix, end.file), binary.AppendUvarint(encodeNumber(byteCount), uint64(end.position)))
-}
-
-// listIndexedEnds returns the minimum length of each file.
-func (x *chunkIndex) listIndexedEnds() (ends []location, err error) {
-	err = x.iterateRange([]byte{indexedBytesPrefix}, []byte{indexedBytesPrefix + 1}, func(iterator *pebble.Iterator) error {
-		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-			byteCount, size := binary.Uvarint(iterator.Value())
-			end, _ := binary.Uvarint(iterator.Value()[max(size, 0):])
-			ends = append(ends, location{fileID(binary.BigEndian.Uint64(iterator.Key()[1:])), int64(max(byteCount, end))})
-		}
-		return nil
-	})
-	return ends, err
-}
-
-func (b *indexBatch) addCandidate(file fileID) {
-	b.setValue(encodeFileKey(candidatePrefix, file), []byte{})
-}
-
 func encodeFileKey(prefix byte, file fileID) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(file))
 }
@@ -253,6 +236,9 @@ func (x *chunkIndex) visitContiguous(key record.SegmentKey, from protocol.Offset
 	seekKey := appendLocation(appendOffsetKey(nil, key, from), location{file: math.MaxUint64})
 	seek := func(iterator *pebble.Iterator) bool { return iterator.SeekLT(seekKey) }
 	err := x.visitEntries(key, seek, func(header recordHeader) bool {
+		if hasPending && header.Offset == pending.Offset {
+			x.onReplacedEntry(pending)
+		}
 		if hasPending {
 			hasPending = header.Offset == pending.Offset || visit(pending) && header.Offset == pending.End()
 		} else {
@@ -272,9 +258,37 @@ func (x *chunkIndex) hasEntry(header recordHeader) (bool, error) {
 	return value != nil, err
 }
 
-func (x *chunkIndex) hasFile(file fileID) (bool, error) {
-	value, err := x.getValue(encodeFileKey(indexedBytesPrefix, file))
-	return value != nil, err
+// listReplacedEntries returns the entries of key with offsets in [from, through] that are not current.
+func (x *chunkIndex) listReplacedEntries(key record.SegmentKey, from, through protocol.Offset) (replaced []recordHeader, err error) {
+	var previous recordHeader
+	seek := func(iterator *pebble.Iterator) bool { return iterator.SeekGE(appendOffsetKey(nil, key, from)) }
+	err = x.visitEntries(key, seek, func(header recordHeader) bool {
+		if previous.Length > 0 && previous.Offset == header.Offset {
+			replaced = append(replaced, previous)
+		}
+		previous = header
+		return header.Offset <= through
+	})
+	return replaced, err
+}
+
+// selectReplaced returns those of headers that are not current. headers is ordered by segment and offset.
+func (x *chunkIndex) selectReplaced(headers []recordHeader) (selected []recordHeader, err error) {
+	isReplaced, first := map[location]bool{}, 0
+	for index, header := range headers {
+		if index+1 < len(headers) && headers[index+1].key == header.key {
+			continue
+		}
+		replaced, err := x.listReplacedEntries(header.key, headers[first].Offset, header.Offset)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range replaced {
+			isReplaced[entry.location] = true
+		}
+		first = index + 1
+	}
+	return slices.DeleteFunc(slices.Clone(headers), func(header recordHeader) bool { return !isReplaced[header.location] }), nil
 }
 
 func (x *chunkIndex) listSegments(after record.SegmentKey, maxCount int) ([]record.SegmentKey, error) {
@@ -293,78 +307,4 @@ func (x *chunkIndex) listSegmentsBelow(endKey []byte, after record.SegmentKey, m
 		return nil
 	})
 	return keys, err
-}
-
-// findCandidate returns the first file from the given one that the reclaimer has to examine.
-func (x *chunkIndex) findCandidate(from fileID) (file fileID, exists bool, err error) {
-	err = x.iterateRange(encodeFileKey(candidatePrefix, from), []byte{candidatePrefix + 1}, func(iterator *pebble.Iterator) error {
-		exists = iterator.First()
-		if exists {
-			file = fileID(binary.BigEndian.Uint64(iterator.Key()[1:]))
-		}
-		return nil
-	})
-	return file, exists, err
-}
-
-// countLiveBytes returns the total size of the records of file that have an entry.
-func (x *chunkIndex) countLiveBytes(file fileID) (int64, error) {
-	indexedBytes, indexedErr := x.getNumber(encodeFileKey(indexedBytesPrefix, file))
-	removedBytes, removedErr := x.getNumber(encodeFileKey(removedBytesPrefix, file))
-	return int64(indexedBytes - removedBytes), cmp.Or(indexedErr, removedErr)
-}
-
-// removeEntries removes existing entries, and makes their files candidates for reclamation.
-func (x *chunkIndex) removeEntries(headers []recordHeader) error {
-	removedBytes := map[fileID]uint64{}
-	for _, header := range headers {
-		removedBytes[header.location.file] += uint64(header.countRecordBytes())
-	}
-	for file := range removedBytes {
-		previous, err := x.getNumber(encodeFileKey(removedBytesPrefix, file))
-		if err != nil {
-			return err
-		}
-		removedBytes[file] += previous
-	}
-	x.hasUnsyncedRemovals = true
-	return x.update(func(batch *indexBatch) {
-		for _, header := range headers {
-			batch.removeEntry(header)
-		}
-		for file, byteCount := range removedBytes {
-			batch.setValue(encodeFileKey(removedBytesPrefix, file), encodeNumber(byteCount))
-			batch.addCandidate(file)
-		}
-	})
-}
-
-// moveEntries redirects existing entries from the file input to the file output.
-func (x *chunkIndex) moveEntries(relocations []relocation, input, output fileID) error {
-	removedBytes, removedErr := x.getNumber(encodeFileKey(removedBytesPrefix, input))
-	indexedBytes, indexedErr := x.getNumber(encodeFileKey(indexedBytesPrefix, output))
-	err := cmp.Or(removedErr, indexedErr)
-	if err != nil {
-		return err
-	}
-	x.hasUnsyncedRemovals = true
-	return x.update(func(batch *indexBatch) {
-		var movedBytes uint64
-		for _, moved := range relocations {
-			batch.removeEntry(moved.header)
-			moved.header.location = location{output, moved.newPosition}
-			batch.addEntry(moved.header)
-			movedBytes += uint64(moved.header.countRecordBytes())
-		}
-		batch.setValue(encodeFileKey(removedBytesPrefix, input), encodeNumber(removedBytes+movedBytes))
-		batch.setIndexedBytes(location{file: output}, indexedBytes+movedBytes)
-	})
-}
-
-func (x *chunkIndex) removeFileKeys(file fileID, prefixes ...byte) error {
-	return x.update(func(batch *indexBatch) {
-		for _, prefix := range prefixes {
-			batch.setValue(encodeFileKey(prefix, file), nil)
-		}
-	})
 }

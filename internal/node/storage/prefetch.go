@@ -20,13 +20,10 @@ func (r *recordReader) prefetchRecords() {
 }
 
 // dropCachedRecords evicts the pending records in the open file from the page cache. The kernel keeps a folio that
-// a range covers only partly, and buffered writes create folios of up to hugePageBytes.
+// a range covers only partly, and buffered writes and the readahead of any program create folios of up to hugePageBytes.
 func (r *recordReader) dropCachedRecords() {
-	var mask int64
+	const mask = hugePageBytes - 1
 	var dropped extent
-	if r.store.BufferedIO {
-		mask = hugePageBytes - 1
-	}
 	for _, part := range listExtents(r.pending, true) {
 		if aligned := (extent{part.start &^ mask, (part.end + mask) &^ mask}); aligned != dropped {
 			_ = dropCachedRange(r.file, aligned.start, aligned.end-aligned.start) // A failure is no evidence of corruption.

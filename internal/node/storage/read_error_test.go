@@ -1,6 +1,10 @@
 package storage
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -9,6 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
 func (f faultFile) Read(data []byte) (int, error) {
@@ -74,4 +82,114 @@ func TestQuarantinedRegistersOutlastLaterFailures(t *testing.T) {
 		require.False(t, store.HasQuarantinedRegisters())
 		require.Empty(t, findFiles(t, files, "/data", "registers."))
 	})
+}
+
+// runStoreLife starts on a crash image, deletes, erases, rebuilds the index and restarts, whatever each step returns.
+func runStoreLife(t *testing.T, files *faultFS) {
+	for boot := range 2 {
+		loop, fastLimits := host.NewLoop(), defaultLimits
+		fastLimits.compactionDelay, fastLimits.readRetryUnit = 0, 0 // Virtual time stops while a goroutine waits for a mutex.
+		opened, err := openStore(Config{Directory: "/data", Run: loop.Run, RegisterScrubInterval: 2 * time.Second}, files, fastLimits)
+		if err != nil {
+			continue
+		}
+		store := &testStore{Store: opened, t: t, loop: loop}
+		store.watchDamage(0)
+		if boot == 0 {
+			_, _ = store.readFrom(newKey("6"), 0)
+			_, _ = store.Registers().Get(testEntry.Key)
+			<-store.startDelete(newKey("3"))
+			store.chunks.reclaimer.requestRebuild()
+			time.Sleep(3 * time.Second)
+		}
+		_ = store.Close()
+	}
+}
+
+// The error starts at each read of a store's life in turn, and lasts for one attempt, for one read with all its
+// retries, or for the rest of that life.
+func TestReadErrorThatPassesDestroysNothing(t *testing.T) {
+	var image *faultFS
+	var segments segmentChunks
+	var readCount atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		files := newFaultFS()
+		store := openErasureStore(t, files)
+		require.NoError(t, <-store.startWrite(env.KeyValue{Key: "in a table", Value: []byte{}}))
+		require.NoError(t, store.registers.database.Flush())
+		require.NoError(t, <-store.startWrite(testEntry))
+		segments = appendMixedStreams(store, rand.New(rand.NewPCG(2, 0)), 25)
+		image = files.cloneAfterCrash(0, 0)
+		counted := image.cloneAfterCrash(0, 0)
+		counted.setHook(failReads(&readCount, 0, 0))
+		runStoreLife(t, counted)
+	})
+	deleted := segments[newKey("3")]
+	delete(segments, newKey("3"))
+	for _, failureCount := range []int64{1, int64(len(readRetryDelays)) + 1, math.MaxInt32} {
+		t.Run(fmt.Sprint("failures=", failureCount), func(t *testing.T) {
+			testenv.SkipSlowTest(t)
+			t.Parallel()
+			for first := range readCount.Load() {
+				synctest.Test(t, func(t *testing.T) {
+					t.Logf("first failed read: %d", first)
+					files := image.cloneAfterCrash(0, 0)
+					files.setHook(failReads(new(atomic.Int64), first, failureCount))
+					runStoreLife(t, files)
+					files.setHook(nil)
+					require.False(t, failureCount == 1 && len(findFiles(t, files, "/data", quarantineDirectoryName)) > 0)
+					store := openConfiguredStore(t, files, Config{RestoresRegisters: true}, testLimits)
+					store.requireRegister(testEntry.Value)
+					time.Sleep(2 * time.Second)
+					require.NoError(t, <-store.startDelete(newKey("3")))
+					store.requireSegments(segments)
+					require.Zero(t, countStoredFragments(t, files, deleted))
+				})
+			}
+		})
+	}
+}
+
+func failReads(readCount *atomic.Int64, first, failureCount int64) faultHook {
+	return func(operation, _ string) error {
+		if operation != "read" && operation != "open" {
+			return nil
+		}
+		if index := readCount.Add(1) - 1; first <= index && index < first+failureCount {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
+
+func (s *testStore) tryFindEnd(key record.SegmentKey) (protocol.Offset, error) {
+	return host.Await(s.t.Context(), s.loop, func(done func(protocol.Offset, error)) { s.Chunks().FindEnd(key, 0, true, done) })
+}
+
+func TestUnreadableChunksAreNeitherAbsentNorForgotten(t *testing.T) {
+	for _, operation := range []string{"read", "open"} {
+		for _, isAtStart := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				files, key, chunks := newFaultFS(), newKey("a"), generateChunks(1, 0, 5, 5000)
+				store := openErasureStore(t, files)
+				require.NoError(t, <-store.startAppend(key, chunks))
+				if isAtStart {
+					files = files.cloneAfterCrash(0, 0)
+				}
+				files.injectFault(operation, chunkFileSuffix, func() error { return syscall.EIO })
+				if isAtStart {
+					store = openErasureStore(t, files)
+				}
+				store.watchDamage(0)
+				_, err := store.tryFindEnd(key)
+				require.ErrorIs(t, err, env.ErrUnreadable)
+				time.Sleep(defaultLimits.ioErrorTimeout + time.Second)
+				require.Zero(t, store.findEnd(key, 0, true))
+				files.setHook(nil)
+				time.Sleep(time.Minute)
+				require.Equal(t, chunks[4].End(), store.findEnd(key, 0, false))
+				store.requireChunks(key, chunks)
+			})
+		}
+	}
 }

@@ -153,33 +153,44 @@ type recordReader struct {
 
 // readPayload reads a record into buffer, which has its size, and returns the verified payload.
 func (r *recordReader) readPayload(header recordHeader, buffer []byte) ([]byte, error) {
-	err := r.readAt(buffer, header.location)
-	r.pending = r.pending[1:]
-	if isEnvironmentError(err) {
-		return nil, newReadError(header.key, header.Offset, markRefusal(err))
+	payload, cause := r.readRecord(header, buffer)
+	if payload == nil && cause == nil { // The error may have occurred on the way from the device.
+		second := recordReader{store: r.store, pending: r.pending[:1], bypassesCache: true}
+		payload, cause = second.readRecord(header, buffer)
+		second.closeFile()
 	}
-	if err == nil {
-		stored, _, _ := r.store.marker.decodeHeader(buffer, header.location)
-		if payload := header.decodePayload(buffer); payload != nil && stored == header {
-			return payload, nil
-		}
+	r.pending = r.pending[1:]
+	if payload != nil {
+		return payload, nil
+	}
+	if isEnvironmentError(cause) {
+		return nil, newReadError(header.key, header.Offset, markRefusal(cause))
 	}
 	exists, lookupErr := r.store.index.hasEntry(header)
 	if !exists {
 		return nil, cmp.Or(lookupErr, errStaleEntry)
 	}
-	err = newReadError(header.key, header.Offset, errors.Join(env.ErrCorrupt, err))
+	err := newReadError(header.key, header.Offset, errors.Join(env.ErrCorrupt, cause))
 	if r.file == nil {
-		r.store.reportDamagedFile(location{file: header.location.file}, err.Error())
+		r.store.reportDamagedFile(location{file: header.location.file}, err)
 	} else {
 		info, statErr := r.file.Stat()
 		if statErr == nil && info.Size() < header.getEndPosition() {
-			r.store.reportDamagedFile(location{header.location.file, info.Size()}, err.Error())
+			r.store.reportDamagedFile(location{header.location.file, info.Size()}, fmt.Errorf("file is truncated: expected at least %d bytes", header.getEndPosition()))
 		} else {
-			r.store.reportCorruption(header.location, &header.key, err.Error())
+			r.store.reportCorruption(header.location, &header, err)
 		}
 	}
 	return nil, err
+}
+
+// readRecord returns neither a payload nor an error for a record that fails a checksum.
+func (r *recordReader) readRecord(header recordHeader, buffer []byte) ([]byte, error) {
+	err := r.readAt(buffer, header.location)
+	if stored, _, _ := r.store.marker.decodeHeader(buffer, header.location); err != nil || stored != header {
+		return nil, err
+	}
+	return header.decodePayload(buffer), nil
 }
 
 func (r *recordReader) readAt(buffer []byte, source location) error {

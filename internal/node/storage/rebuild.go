@@ -80,15 +80,14 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 	if err != nil {
 		return err
 	}
-	clear(r.postponed) // The new index has no candidates.
-	r.postponedBytes = 0
+	clear(r.pending)      // The scan finds the candidates.
 	r.clearDamagedFiles() // The scan finds what is still readable.
 	files, err := r.listFiles(0)
 	if err != nil {
 		return err
 	}
 	oldFileCount, _ := slices.BinarySearch(files, firstNewFile)
-	_, err = indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}, nil)
+	_, err = indexFiles(r.chunkDirectory, r.index, files[:oldFileCount], checkpoint{}, nil, r.deletionLog.readEnds())
 	if err != nil {
 		return err
 	}

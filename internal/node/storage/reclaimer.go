@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,8 +25,9 @@ const (
 
 // deletion is a Delete whose earlier appends have completed.
 type deletion struct {
-	key  record.SegmentKey
-	end  location // later records belong to later appends, and stay
+	key record.SegmentKey
+	end location // later records belong to later appends, and stay
+	// done is nil in a deletion that removes only the damaged entries that are not current.
 	done func(error)
 	err  error
 }
@@ -34,30 +36,36 @@ type deletion struct {
 type extent struct{ start, end int64 }
 
 // reclaimer deletes segments and frees their space, on one goroutine at a time. A round removes
-// index entries, syncs the index, and punches holes where the records cover whole blocks. Files
-// that are left empty or mostly unused are then removed or compacted.
+// index entries, syncs the index, and punches holes where the records cover whole blocks. It then
+// removes the files that are left empty, and erases the other blocks of those that are due.
 type reclaimer struct {
 	*chunkDirectory
-	index  *chunkIndex
-	writer *chunkWriter
-	rounds workerPool
+	store       *chunkStore
+	index       *chunkIndex
+	writer      *chunkWriter
+	deletionLog *deletionLog
+	rounds      workerPool
 	// hasDeferredWork is set if candidates may remain from the last boot or an earlier round.
 	hasDeferredWork atomic.Bool
 	pendingCount    atomic.Int64
 	lastRoundTime   time.Time
-	// postponed has the candidates that await compaction, and postponedBytes their total gain.
-	postponed      map[fileID]postponedCompaction
-	postponedBytes int64
+	pending         map[fileID]*pendingErasure
+	// hasLoadedRemovals is set once pending has the files that earlier releases left unerased.
+	hasLoadedRemovals bool
+	// lacksHoles is set once the filesystem has refused to punch one.
+	lacksHoles bool
 
 	mutex sync.Mutex
 	queue []deletion
+	// hasReplacedEntries has the segments for which queue has a deletion without done.
+	hasReplacedEntries map[record.SegmentKey]bool
 }
 
-func newReclaimer(writer *chunkWriter) *reclaimer {
+func newReclaimer(store *chunkStore, log *deletionLog) *reclaimer {
 	r := &reclaimer{
-		chunkDirectory: writer.chunkDirectory, index: writer.index, writer: writer,
-		rounds:    workerPool{tasks: writer.tasks, maxWorkers: 1, maxJobs: 1},
-		postponed: map[fileID]postponedCompaction{},
+		chunkDirectory: store.chunkDirectory, store: store, index: store.index, writer: store.writer, deletionLog: log,
+		rounds:  workerPool{tasks: store.tasks, maxWorkers: 1, maxJobs: 1},
+		pending: map[fileID]*pendingErasure{}, hasReplacedEntries: map[record.SegmentKey]bool{},
 	}
 	r.hasDeferredWork.Store(true)
 	return r
@@ -77,12 +85,25 @@ func (r *reclaimer) submitDeletion(key record.SegmentKey, done func(error)) {
 	}})
 }
 
+// removeIfDamaged frees a replaced record that is damaged. Every start would otherwise report a lost file again.
+func (r *reclaimer) removeIfDamaged(replaced recordHeader) {
+	if !r.isKnownCorrupt(replaced) {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.hasReplacedEntries[replaced.key] && len(r.hasReplacedEntries) < maxQueuedRequests {
+		r.hasReplacedEntries[replaced.key] = true
+		r.queue = append(r.queue, deletion{key: replaced.key})
+		r.scheduleRound()
+	}
+}
+
 // scheduleRound ensures that a round starts after this call.
 func (r *reclaimer) scheduleRound() { r.rounds.submit(r.runRound) }
 
-// resumeDeferredWork lets only an index rebuild use the reserve, since every deletion waits for it.
-func (r *reclaimer) resumeDeferredWork(hasSpace bool) {
-	shouldResume := (hasSpace || r.index.rebuild.Load() != nil) && r.getFailure() == nil && r.hasDeferredWork.Swap(false)
+func (r *reclaimer) resumeDeferredWork() {
+	shouldResume := r.getFailure() == nil && r.hasDeferredWork.Swap(false)
 	if shouldResume {
 		r.scheduleRound()
 	}
@@ -94,11 +115,32 @@ func (r *reclaimer) hasQueuedDeletion() bool {
 	return len(r.queue) > 0
 }
 
+func (r *reclaimer) hasDeletionEndingIn(file fileID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.queue, func(queued deletion) bool { return queued.end.file == file })
+}
+
+// closeActiveFile closes the active file, and then runs action while the writer is paused.
+func (r *reclaimer) closeActiveFile(action func() error) error {
+	result := make(chan error, 1)
+	r.writer.submitRequest(writeRequest{onFileClosed: func() { result <- action() }})
+	select {
+	case err := <-result:
+		return err
+	case <-r.tasks.stopped:
+		return fs.ErrClosed
+	}
+}
+
 func (r *reclaimer) takeDeletion() deletion {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	next := r.queue[0]
 	r.queue = r.queue[1:]
+	if next.done == nil {
+		delete(r.hasReplacedEntries, next.key)
+	}
 	return next
 }
 
@@ -107,9 +149,12 @@ func (r *reclaimer) runRound() {
 		r.tasks.sleep(r.limits.deletionInterval - time.Since(r.lastRoundTime))
 		r.lastRoundTime = time.Now()
 	}
-	rebuildErr := r.rebuildIndexIfRequested()
-	deletions, err := r.deleteSegments()
-	reclaimErr := cmp.Or(rebuildErr, err)
+	reclaimErr := r.rebuildIndexIfRequested()
+	if reclaimErr == nil {
+		reclaimErr = r.loadCandidates()
+	}
+	deletions, err := r.deleteSegments(reclaimErr == nil)
+	reclaimErr = cmp.Or(reclaimErr, err)
 	if reclaimErr == nil {
 		reclaimErr = r.reclaimFiles()
 	}
@@ -117,12 +162,13 @@ func (r *reclaimer) runRound() {
 		r.hasDeferredWork.Store(true)
 		r.Logger.Warn("space reclamation is deferred", "error", reclaimErr)
 	}
-	if len(r.postponed) > 0 {
+	if len(r.pending) > 0 {
 		r.hasDeferredWork.Store(true)
 	}
 	if r.hasQueuedDeletion() {
 		r.scheduleRound()
 	}
+	deletions = slices.DeleteFunc(deletions, func(completed deletion) bool { return completed.done == nil })
 	if len(deletions) == 0 {
 		return
 	}
@@ -134,15 +180,23 @@ func (r *reclaimer) runRound() {
 	})
 }
 
-func (r *reclaimer) deleteSegments() (deletions []deletion, err error) {
-	extents := map[fileID][]extent{}
+// deleteSegments runs queued deletions. hasAllCandidates says that a file without a pending erasure has no stray data.
+func (r *reclaimer) deleteSegments(hasAllCandidates bool) (deletions []deletion, err error) {
+	extents, ends, hasWholeSegments := map[fileID][]extent{}, deletionEnds{}, hasAllCandidates
 	for recordCount := 0; recordCount < maxRoundRecords && r.hasQueuedDeletion(); {
-		next := r.takeDeletion()
-		next.err = r.removeSegmentEntries(next, func(header recordHeader) {
-			file := header.location.file
-			extents[file] = append(extents[file], extent{header.location.position, header.getEndPosition()})
+		next, remove := r.takeDeletion(), r.removeSegmentEntries
+		if next.done == nil {
+			remove = r.removeReplacedEntries
+		}
+		next.err = remove(next, func(header recordHeader) {
+			extents[header.location.file] = append(extents[header.location.file], header.getExtent())
 			recordCount++
 		})
+		if next.err == nil && next.done != nil {
+			ends[next.key] = next.end
+		} else {
+			hasWholeSegments = false
+		}
 		deletions = append(deletions, next)
 	}
 	if len(extents) == 0 {
@@ -153,14 +207,42 @@ func (r *reclaimer) deleteSegments() (deletions []deletion, err error) {
 		return deletions, err
 	}
 	for file, fileExtents := range extents {
-		r.cancelPostponement(file)
-		// Space that is not freed here is freed when the file is compacted or removed.
-		err := r.punchHoles(file, fileExtents)
-		if err != nil {
-			r.Logger.Warn("cannot punch holes", "path", r.getFilePath(file), "error", err)
-		}
+		r.freeExtents(file, fileExtents, hasWholeSegments)
+	}
+	logErr := r.deletionLog.appendFrame(ends)
+	if logErr != nil {
+		r.Logger.Warn("cannot write the deletion log", "error", logErr)
 	}
 	return deletions, r.getFailure()
+}
+
+func (r *reclaimer) removeReplacedEntries(target deletion, onRemoved func(recordHeader)) error {
+	err := r.index.checkComplete()
+	if err != nil {
+		return err
+	}
+	replaced, err := r.index.listReplacedEntries(target.key, 0, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	for page := range slices.Chunk(slices.DeleteFunc(replaced, func(header recordHeader) bool { return !r.isKnownCorrupt(header) }), indexPageEntries) {
+		err := r.removePage(page, onRemoved)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reclaimer) removePage(page []recordHeader, onRemoved func(recordHeader)) error {
+	err := r.index.removeEntries(page)
+	if err != nil {
+		return err
+	}
+	for _, header := range page {
+		onRemoved(header)
+	}
+	return nil
 }
 
 func (r *reclaimer) removeSegmentEntries(target deletion, onRemoved func(recordHeader)) error {
@@ -179,37 +261,60 @@ func (r *reclaimer) removeSegmentEntries(target deletion, onRemoved func(recordH
 		if err != nil || len(page) == 0 {
 			return err
 		}
-		err = r.index.removeEntries(page)
+		err = r.removePage(page, onRemoved)
 		if err != nil {
 			return err
-		}
-		for _, header := range page {
-			onRemoved(header)
 		}
 		seekKey = appendEntryKey(nil, page[len(page)-1])
 	}
 }
 
-func (r *reclaimer) punchHoles(id fileID, extents []extent) error {
-	// A file without live records is about to be removed.
-	liveBytes, err := r.index.countLiveBytes(id)
-	if err != nil || liveBytes == 0 {
-		return err
+// freeExtents punches the holes that removed records allow, and schedules the erasure of the rest.
+func (r *reclaimer) freeExtents(file fileID, extents []extent, hasWholeSegments bool) {
+	liveBytes, countErr := r.index.countLiveBytes(file)
+	summary, summaryErr := r.index.getSummary(file)
+	err := cmp.Or(countErr, summaryErr)
+	if err == nil && (liveBytes == 0 || r.isFileDamaged(file)) {
+		r.scheduleErasure(file, 0, false, true)
+		return
 	}
-	return r.modifyChunkFile(id, func(file writableFile) error {
-		sliceStart := time.Now()
-		for _, hole := range findWholeBlocks(extents) {
-			err := file.PunchHole(hole.start, hole.end-hole.start)
-			if err != nil {
-				return r.classifyError(ignoreError(err, errors.ErrUnsupported))
-			}
-			if time.Since(sliceStart) > punchTimeSlice {
-				r.tasks.sleep(punchTimeSlice)
-				sliceStart = time.Now()
-			}
+	gainBytes, holes := countExtentBytes(extents), findWholeBlocks(extents)
+	ownsBlocks := summary.isAligned && hasWholeSegments
+	if ownsBlocks {
+		blocks := newBlockSet(summary.end)
+		for _, part := range extents {
+			blocks.addExtent(part)
 		}
-		return nil
-	})
+		holes = blocks.listExtents()
+	}
+	if err == nil && len(holes) > 0 {
+		err = r.modifyChunkFile(file, func(handle writableFile) error { return r.punchHoles(handle, holes) })
+	}
+	if err == nil {
+		gainBytes = max(gainBytes-countExtentBytes(holes), 0)
+	} else if !errors.Is(err, errNoHoles) {
+		r.Logger.Warn("cannot punch holes", "path", r.getFilePath(file), "error", err)
+	}
+	r.scheduleErasure(file, gainBytes, ownsBlocks && err == nil, false)
+}
+
+func (r *reclaimer) punchHoles(file writableFile, holes []extent) error {
+	sliceStart := time.Now()
+	for _, hole := range holes {
+		err := file.PunchHole(hole.start, hole.end-hole.start)
+		if errors.Is(err, errors.ErrUnsupported) {
+			r.lacksHoles = true
+			return errNoHoles
+		}
+		if err != nil {
+			return r.classifyError(err)
+		}
+		if time.Since(sliceStart) > punchTimeSlice {
+			r.tasks.sleep(punchTimeSlice)
+			sliceStart = time.Now()
+		}
+	}
+	return nil
 }
 
 // findWholeBlocks returns the runs of blocks that the disjoint extents cover completely.

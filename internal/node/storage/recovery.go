@@ -20,9 +20,9 @@ const indexPageEntries = 1024
 const maxStartupRebuildFiles = 4
 
 // recoverIndex indexes the records from start on, and returns the ID of the next file to write.
-func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint) (fileID, error) {
-	// The reclaimer rebuilds an index that is found corrupt here.
-	err := ignoreError(checkFileLengths(directory, index), errCorruptDatabase)
+func recoverIndex(directory *chunkDirectory, index *chunkIndex, log *deletionLog, start checkpoint) (fileID, error) {
+	longFiles, err := checkFileLengths(directory, index)
+	err = ignoreError(err, errCorruptDatabase) // The reclaimer rebuilds the index.
 	if err != nil {
 		return 0, err
 	}
@@ -31,6 +31,13 @@ func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint
 		return 0, err
 	}
 	nextFile := slices.Max(append(files, start.file)).getSuccessor()
+	var deleted deletionEnds
+	if start.file == 0 { // Any other checkpoint follows all logged deletions.
+		deleted = log.readEnds()
+	}
+	for _, end := range deleted {
+		nextFile = max(nextFile, end.file.getSuccessor())
+	}
 	if start.file == 0 && len(files) > maxStartupRebuildFiles {
 		index.markIncomplete()
 		return nextFile, index.writeMarker()
@@ -39,11 +46,16 @@ func recoverIndex(directory *chunkDirectory, index *chunkIndex, start checkpoint
 	if err != nil {
 		return 0, err
 	}
-	recoveredEnd, err := indexFiles(directory, index, slices.DeleteFunc(files, directory.isFileDamaged), start, closedEnds)
+	recoveredEnd, err := indexFiles(directory, index, files, start, closedEnds, deleted)
 	if err != nil {
 		return 0, err
 	}
 	err = index.update(func(batch *indexBatch) {
+		for _, file := range longFiles {
+			if file < start.file { // It may be an earlier, preallocated state from a backup. An erasure verifies it.
+				batch.addCandidate(file)
+			}
+		}
 		batch.setCheckpoint(newCheckpoint(nextFile))
 		batch.setValue(encodeBootKey(location{file: nextFile}.getChunkPosition()), encodeNumber(uint64(recoveredEnd.getChunkPosition())))
 	})
@@ -83,24 +95,29 @@ func (x *chunkIndex) hasRecovered(position env.ChunkPosition) bool {
 // indexFiles indexes the records of files that are not before start. It may be repeated after a crash.
 // No record is missing or corrupt between start and recoveredEnd. That passes only the files that reach
 // their end in closedEnds, since nothing else shows whether a file ends where it did.
-func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, start checkpoint, closedEnds map[fileID]int64) (recoveredEnd location, err error) {
+func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, start checkpoint, closedEnds map[fileID]int64, deleted deletionEnds) (recoveredEnd location, err error) {
 	recoveredEnd = start.location
 	for fileIndex, file := range files {
 		if directory.tasks.isStopped() {
 			return recoveredEnd, fs.ErrClosed
 		}
 		directory.Logger.Info("indexing chunk file", "path", directory.getFilePath(file), "remaining_file_count", len(files)-fileIndex-1)
-		recovery := fileRecovery{directory: directory, index: index, progress: newCheckpoint(file)}
+		recovery := fileRecovery{directory: directory, index: index, deleted: deleted, progress: newCheckpoint(file)}
 		if file == start.file {
 			recovery.progress, recovery.contiguousEnd, recovery.indexedEnd = start, start.position, start.position
 		}
-		err := directory.modifyChunkFile(file, recovery.recoverFile)
-		if errors.Is(err, errUnreadableFile) {
-			continue
-		} else if err != nil {
+		err := errUnreadableFile
+		if !directory.isFileDamaged(file) {
+			err = directory.modifyChunkFile(file, recovery.recoverFile)
+		}
+		isSkipped := errors.Is(err, errUnreadableFile)
+		if isSkipped {
+			err = recovery.saveProgress(true)
+		}
+		if err != nil {
 			return recoveredEnd, err
 		}
-		if file != recoveredEnd.file {
+		if isSkipped || file != recoveredEnd.file {
 			continue
 		}
 		recoveredEnd.position = recovery.contiguousEnd
@@ -115,8 +132,11 @@ func indexFiles(directory *chunkDirectory, index *chunkIndex, files []fileID, st
 type fileRecovery struct {
 	directory *chunkDirectory
 	index     *chunkIndex
+	deleted   deletionEnds
 	progress  checkpoint
 	page      []recordHeader
+	// hasStrayData says that the file has bytes that belong to no entry, and so needs an erasure.
+	hasStrayData bool
 	// contiguousEnd is the end of the intact records that only padding separates.
 	contiguousEnd int64
 	// indexedEnd is the end of the last record that has an entry.
@@ -139,23 +159,32 @@ func (r *fileRecovery) recoverFile(file writableFile) error {
 	if err != nil {
 		return err
 	}
-	hasUnreadableBlock, err := r.directory.scanFile(r.progress.location, r.visitRecord)
+	scan, err := r.directory.scanFile(r.progress.location, r.visitRecord)
 	if err != nil {
 		return err
 	}
 	r.classifyDamage()
+	length, hasUnreadableBlock := roundUpToBlock(r.progress.position), scan.unreadableBlocks.countBytes() > 0
+	r.hasStrayData = r.hasStrayData || scan.strayBlocks.countBytes() > 0
 	if hasUnreadableBlock {
-		r.directory.reportCorruption(r.progress.location, nil, "file has unreadable blocks")
+		r.directory.reportCorruption(location{r.progress.file, -1}, nil, errors.New("file has unreadable blocks"))
 	} else {
-		err := file.Truncate(roundUpToBlock(r.progress.position))
+		err := file.Truncate(length)
 		if err != nil { // frees the preallocation
 			return err
 		}
 	}
+	return r.saveProgress(hasUnreadableBlock)
+}
+
+// saveProgress ends the recovery. The reclaimer scans an incomplete file again, and frees no block that it cannot read.
+func (r *fileRecovery) saveProgress(isIncomplete bool) error {
 	return r.index.update(func(batch *indexBatch) {
 		r.writePage(batch)
-		batch.setIndexedBytes(location{r.progress.file, r.indexedEnd}, r.progress.indexedBytes)
-		if r.progress.indexedBytes == 0 {
+		batch.setSummary(fileSummary{file: r.progress.file, indexedBytes: int64(r.progress.indexedBytes), end: r.indexedEnd})
+		if isIncomplete {
+			batch.markIncomplete(r.progress.file)
+		} else if r.progress.indexedBytes == 0 || r.hasStrayData {
 			batch.addCandidate(r.progress.file)
 		}
 	})
@@ -167,13 +196,17 @@ func (r *fileRecovery) visitRecord(scanned scannedRecord) error {
 	}
 	r.syncedLength = max(r.syncedLength, scanned.syncedLength)
 	r.progress.position = scanned.getEndPosition()
-	if scanned.decodePayload(scanned.data) != nil {
+	isDeleted := r.deleted.isDeleted(scanned.recordHeader)
+	if !isDeleted && scanned.decodePayload(scanned.data) != nil {
 		r.addEntry(scanned.recordHeader)
 		if start := scanned.location.position; !scanned.followsDamage && (start == r.contiguousEnd || start == roundUpToBlock(r.contiguousEnd)) {
 			r.contiguousEnd = scanned.getEndPosition()
 		}
-	} else if !scanned.hasHole() {
-		r.damagedPayloads = append(r.damagedPayloads, scanned.recordHeader)
+	} else {
+		r.hasStrayData = true
+		if !isDeleted && !scanned.hasHole() {
+			r.damagedPayloads = append(r.damagedPayloads, scanned.recordHeader)
+		}
 	}
 	if len(r.page) < indexPageEntries {
 		return nil
@@ -187,14 +220,14 @@ func (r *fileRecovery) classifyDamage() {
 	for _, header := range r.damagedPayloads {
 		if header.location.position < r.syncedLength {
 			r.addEntry(header)
-			r.directory.reportCorruption(header.location, &header.key, "payload fails its checksum")
+			r.directory.reportCorruption(header.location, &header, errors.New("payload fails its checksum"))
 		} else {
 			r.directory.Logger.Warn("dropping a torn chunk record", "segment", header.key, "offset", header.Offset)
 		}
 	}
 	for _, position := range r.damagedHeaderPositions {
 		if position < r.syncedLength {
-			r.directory.reportCorruption(location{r.progress.file, position}, nil, "record header fails its checksum")
+			r.directory.reportCorruption(location{r.progress.file, position}, nil, errors.New("record header fails its checksum"))
 		}
 	}
 }

@@ -40,14 +40,25 @@ var zeroBlock [blockBytes]byte
 
 func isZero(data []byte) bool { return bytes.Count(data, zeroBlock[:1]) == len(data) }
 
+// scanResult describes the blocks of a scanned file.
+type scanResult struct {
+	fileBytes int64
+	// strayBlocks are unreadable, or have bytes other than zeros outside the visited records.
+	strayBlocks, unreadableBlocks blockSet
+}
+
 // fileWindow reads a file sequentially.
 type fileWindow struct {
-	file               io.ReaderAt
-	fileBytes          int64
-	buffer             []byte
-	position           int64
-	data               []byte // the part of buffer that holds the file from position on
-	hasUnreadableBlock bool
+	scanResult
+	file     io.ReaderAt
+	buffer   []byte
+	position int64
+	data     []byte // the part of buffer that holds the file from position on
+}
+
+func newFileWindow(file io.ReaderAt, position, fileBytes int64) *fileWindow {
+	buffer := make([]byte, min(scanWindowBytes, max(0, fileBytes-position)))
+	return &fileWindow{scanResult: scanResult{fileBytes, newBlockSet(fileBytes), newBlockSet(fileBytes)}, file: file, buffer: buffer, position: position}
 }
 
 // advance skips byteCount bytes, and ensures that data holds any record that starts there.
@@ -59,47 +70,59 @@ func (w *fileWindow) advance(byteCount int) error {
 	}
 	keptBytes := copy(w.buffer, w.data)
 	w.data = w.buffer[:min(int64(len(w.buffer)), w.fileBytes-w.position)]
-	return w.readRange(w.data[keptBytes:], end)
+	return w.readRange(w.file, w.data[keptBytes:], end)
 }
 
 // readRange fills target. It bisects a range that cannot be read, and substitutes zeros for the bad
 // blocks, so that they cost only their own records.
-func (w *fileWindow) readRange(target []byte, position int64) error {
-	count, err := w.file.ReadAt(target, position)
+func (w *fileWindow) readRange(file io.ReaderAt, target []byte, position int64) error {
+	count, err := file.ReadAt(target, position)
 	if count == len(target) {
 		return nil
 	}
 	if isEnvironmentError(err) {
 		return err
 	}
+	if retrying, isRetrying := file.(retryingFile); isRetrying {
+		file = retrying.File // Retries of every block of an unreadable file would take an hour.
+	}
 	split := max(roundDownToBlock(position+int64(len(target)/2)), roundUpToBlock(position+1)) - position
 	if split >= int64(len(target)) {
 		clear(target)
-		w.hasUnreadableBlock = true
+		w.unreadableBlocks.addExtent(extent{position, position + 1})
+		w.strayBlocks.addExtent(extent{position, position + 1})
 		return nil
 	}
-	err = w.readRange(target[:split], position)
+	err = w.readRange(file, target[:split], position)
 	if err != nil {
 		return err
 	}
-	return w.readRange(target[split:], position+split)
+	return w.readRange(file, target[split:], position+split)
 }
 
-// scanFile visits every record with a valid header from start to the end of its file.
-func (d *chunkDirectory) scanFile(start location, visit func(scannedRecord) error) (hasUnreadableBlock bool, err error) {
+// scanFile visits every record with a valid header from start to the end of its file. It reads the device.
+func (d *chunkDirectory) scanFile(start location, visit func(scannedRecord) error) (scanResult, error) {
 	file, err := d.files.Open(d.getFilePath(start.file))
 	if err != nil {
-		return false, d.checkOpenError(start.file, err)
+		return scanResult{}, d.checkOpenError(start.file, err)
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return false, d.checkOpenError(start.file, err)
+		return scanResult{}, d.checkOpenError(start.file, err)
 	}
-	window := fileWindow{file: file, fileBytes: info.Size(), position: start.position}
-	window.buffer = make([]byte, min(scanWindowBytes, max(0, info.Size()-start.position)))
-	err = d.marker.scanRecords(start.file, &window, visit)
-	return window.hasUnreadableBlock, err
+	_ = dropCachedRange(file, 0, 0) // A failure is no evidence of corruption.
+	window := newFileWindow(file, start.position, info.Size())
+	return window.scanResult, d.marker.scanRecords(start.file, window, visit)
+}
+
+// dropCachedFile keeps scans from displacing the pages of readers.
+func (d *chunkDirectory) dropCachedFile(id fileID) {
+	file, err := d.files.Open(d.getFilePath(id))
+	if err == nil {
+		_ = dropCachedRange(file, 0, 0)
+		_ = file.Close()
+	}
 }
 
 func (m recordMarker) scanRecords(file fileID, window *fileWindow, visit func(scannedRecord) error) error {
@@ -107,6 +130,7 @@ func (m recordMarker) scanRecords(file fileID, window *fileWindow, visit func(sc
 	for consumedBytes := 0; ; {
 		err := window.advance(consumedBytes)
 		if err != nil || len(window.data) < fixedHeaderBytes {
+			window.strayBlocks.addNonzeroBlocks(window.position, window.data)
 			return err
 		}
 		header, syncedLength, isValid := m.decodeHeader(window.data, location{file, window.position})
@@ -115,6 +139,7 @@ func (m recordMarker) scanRecords(file fileID, window *fileWindow, visit func(sc
 			if consumedBytes == 0 {
 				consumedBytes = len(window.data) - markerBytes + 1
 			}
+			window.strayBlocks.addNonzeroBlocks(window.position, window.data[:consumedBytes])
 			skippedData = skippedData || !isZero(window.data[:consumedBytes])
 			skippedHole = skippedHole || bytes.Contains(window.data[:consumedBytes], zeroBlock[:])
 			continue

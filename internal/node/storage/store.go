@@ -5,7 +5,8 @@
 //   - The chunk files are the source of truth. The index can be rebuilt from them.
 //   - An index entry is written only after its record is synced, and a synced block of a chunk
 //     file is never written again.
-//   - Space is freed only after the index durably stopped referring to it.
+//   - Space is freed only after the index durably stopped referring to it, and never because a read failed.
+//   - A file that holds bytes of a record without an entry is a candidate for erasure.
 //   - After a failed write or sync, no write of this boot succeeds (S7).
 package storage
 
@@ -84,14 +85,17 @@ type limits struct {
 	fileBytes int64
 	// appendQueueBytes and registerQueueBytes bound the writes that have not completed.
 	appendQueueBytes, registerQueueBytes int
-	// compactionDelay is how long after its last deletion a file is compacted, if space is plentiful.
+	// compactionDelay is how long after its first deletion a file is erased, if space is plentiful.
 	compactionDelay time.Duration
 	// rebuildWaitTimeout is how long after the start of an index rebuild queries wait for it.
 	rebuildWaitTimeout time.Duration
 	// deletionInterval is the minimum spacing of rounds of deletions. Each one flushes the index.
 	deletionInterval time.Duration
+	// erasureTimeSlice is how long erasures may keep deletions waiting.
+	erasureTimeSlice time.Duration
 	// ioErrorTimeout is how long reads must keep failing before the data counts as lost.
 	ioErrorTimeout time.Duration
+	readRetryUnit  time.Duration
 }
 
 var defaultLimits = limits{
@@ -99,14 +103,18 @@ var defaultLimits = limits{
 	fileBytes:          128 << 20,
 	appendQueueBytes:   env.AppendQueueBytes,
 	registerQueueBytes: env.RegisterQueueBytes,
-	// Twice the longest segment. The segments of a file expire, or are archived, within that time.
-	compactionDelay: 10 * time.Minute,
+	// The segments of a file expire, or are archived, within 5 minutes and an audit of each other. That leaves
+	// 2 minutes until no deleted byte may remain.
+	compactionDelay: 8 * time.Minute,
 	// Half of the time for a takeover. A refused caller uses another replica.
 	rebuildWaitTimeout: time.Second,
 	// A node that stores 50 MB/s flushes as often when it closes its files.
 	deletionInterval: 2500 * time.Millisecond,
+	// It exceeds deletionInterval, so a backlog of erasures never pauses.
+	erasureTimeSlice: 5 * time.Second,
 	// It outlasts a failover of shared storage. Other replicas serve the data meanwhile.
 	ioErrorTimeout: 5 * time.Minute,
+	readRetryUnit:  time.Millisecond,
 }
 
 func openStore(config Config, files fileSystem, limits limits) (*Store, error) {

@@ -62,6 +62,8 @@ type chunkBatch struct {
 type chunkWriter struct {
 	*chunkDirectory
 	index *chunkIndex
+	// onNewCandidate makes the reclaimer examine a file that has shrunk while it was written.
+	onNewCandidate func()
 
 	// Owned by the batch that is being prepared.
 	file          *activeFile // nil until the next write
@@ -293,7 +295,7 @@ func (w *chunkWriter) closeFile() {
 	_ = w.classifyError(file.Close())
 	_ = w.index.update(func(update *indexBatch) {
 		update.setCheckpoint(newCheckpoint(file.id.getSuccessor()))
-		if file.indexedBytes == 0 {
+		if file.indexedBytes == 0 || file.hasShrunk.Load() { // An erasure also verifies the file.
 			update.addCandidate(file.id)
 		}
 	})
@@ -302,7 +304,7 @@ func (w *chunkWriter) closeFile() {
 	w.lastClosed = &closedFile{location{file.id, file.recordEnd}, flushed}
 	w.activeFileID.Store(uint64(file.id.getSuccessor()))
 	if file.hasShrunk.Load() {
-		w.tasks.start(func() { verifyFile(w.chunkDirectory, w.index, file.id) })
+		w.onNewCandidate()
 	}
 }
 
@@ -343,7 +345,7 @@ func (w *chunkWriter) indexBatch(batch *chunkBatch) error {
 		batch.visitRecords(func(header recordHeader, _ []byte) { update.addEntry(header) })
 		recordEnd := location{file.id, file.recordEnd}
 		w.position.Store(uint64(recordEnd.getChunkPosition()))
-		update.setIndexedBytes(recordEnd, file.indexedBytes)
+		update.setSummary(fileSummary{file: file.id, indexedBytes: int64(file.indexedBytes), end: file.recordEnd})
 		update.setCheckpoint(checkpoint{location{file.id, end}, file.indexedBytes})
 	})
 }
