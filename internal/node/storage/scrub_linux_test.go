@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"os"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -58,7 +59,9 @@ func TestChunkVerificationReadsTheDevice(t *testing.T) {
 			return getDeviceReadBytes(t) - initialBytes
 		}
 		readCached := func() { store.requireChunks(key, chunks) }
-		readCached()
+		dropCachedPages(t, findFiles(t, realFiles, directory, chunkFileSuffix))
+		_, err := os.ReadFile(findFiles(t, realFiles, directory, chunkFileSuffix)[0]) // Its readahead creates large folios.
+		require.NoError(t, err)
 		scrubBytes := measureReads(func() {
 			read, err := host.Await(t.Context(), store.loop, func(done func([]protocol.Chunk, error)) {
 				store.Chunks().ReadUncached(key, 0, chunkCount*payloadBytes, chunkCount*payloadBytes, done)
