@@ -224,7 +224,8 @@ func (c *segmentCopy) completeBatch() {
 	if c.batchCount > 0 {
 		return
 	}
-	c.node.Chunks.FindEnd(c.key, c.sealed.Start, c.needsVerification, func(end protocol.Offset, err error) {
+	// A stripe that found no source has not read the local chunks beyond its cursor.
+	c.node.Chunks.FindEnd(c.key, c.sealed.Start, c.needsVerification || errors.Is(c.err, errNoSource), func(end protocol.Offset, err error) {
 		if errors.Is(c.err, errNoSource) && c.hasAddedChunks { // Another damaged copy may now continue from this one.
 			c.err = nil
 		}

@@ -70,3 +70,18 @@ func TestCopyThatLaggedAtTheSealIsNoScrubError(t *testing.T) {
 	require.Equal(t, 1, c.countUnderReplicated())
 	require.Zero(t, c.GetCounter("baton_scrub_errors_total"))
 }
+
+func TestRepairDoesNotTrustThePageCache(t *testing.T) {
+	c := newAuditedCluster(t, 1, withOptions(func(options *repair.Options) { options.ScrubBytesPerSecond = 0 }))
+	sealed, disk := c.listDescriptors()[0], c.Nodes[1].Disk
+	c.Nodes[1].KillProcess()
+	disk.CachesAllChunks, disk.DamagedAtStart = true, []record.SegmentKey{getKey(sealed)}
+	disk.CorruptChunk(getKey(sealed), sealed.Start)
+	disk.CorruptChunk(getKey(sealed), sealed.End-1)
+	// No source has the whole segment, so the last chunk arrives in a later piece than the first.
+	c.Nodes[0].Disk.CorruptChunk(getKey(sealed), sealed.Start+chunkBytes)
+	c.Nodes[2].Disk.CorruptChunk(getKey(sealed), sealed.Start+2*chunkBytes)
+	c.Nodes[1].Start()
+	c.RunFor(time.Minute)
+	require.Len(t, disk.ListChunks(getKey(sealed)), segmentBytes/chunkBytes)
+}

@@ -38,6 +38,7 @@ var faultTypes = []faultType{
 	{"slow_disk", 3, (*injector).slowDisk},
 	{"full_disk", 2, (*injector).fillDisk},
 	{"all_disks_full", 2, (*injector).fillAllDisks},
+	{"read_errors", 2, (*injector).failReads},
 	{"failed_disk", 2, (*injector).failDisk},
 	{"archive_outage", 1, (*injector).failArchive},
 	{"receiver_outage", 2, (*injector).failReceiver},

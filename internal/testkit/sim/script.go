@@ -82,6 +82,8 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"destroy":   forEachNode(func(s *scriptStep, node *world.Node) { s.loseNode(node) }),
 	"corrupt":   forEachNode((*scriptStep).corruptChunk),
 
+	"fail-reads":      forEachNode(func(_ *scriptStep, node *world.Node) { node.Disk.HasReadErrors = true }),
+	"allow-reads":     forEachNode(func(_ *scriptStep, node *world.Node) { node.Disk.HasReadErrors = false }),
 	"restart-process": forEachNode((*scriptStep).restartProcess),
 
 	"forget-loss": func(s *scriptStep) string { return strconv.FormatBool(s.oracle.ForgetDataLoss()) },

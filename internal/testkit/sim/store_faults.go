@@ -18,6 +18,16 @@ func (f *injector) refuseRequests(node *world.Node) {
 	f.scheduleReversal(func() { *probability = 0 })
 }
 
+// failReads gives one disk, or all as on shared storage, I/O errors that pass. No stored byte is lost, so the oracle excuses nothing.
+func (f *injector) failReads(node *world.Node) {
+	registerProbability := drawElement(f.Random, 0, 0.5, 1)
+	for _, target := range drawElement(f.Random, []*world.Node{node}, f.Nodes) {
+		disk := target.Disk
+		disk.HasReadErrors, disk.RegisterReadRefusalProbability = true, registerProbability
+		f.scheduleReversal(func() { disk.HasReadErrors, disk.RegisterReadRefusalProbability = false, 0 })
+	}
+}
+
 func (f *injector) rebuildIndex(node *world.Node) {
 	node.Disk.IsRebuildingIndex = true
 	node.Disk.RestoreDeletedChunks()

@@ -53,6 +53,10 @@ type Disk struct {
 	MaxRefusalDelay, MaxDeletionDelay time.Duration
 	// IsRebuildingIndex makes the chunk store refuse queries and deletions, and report a failure.
 	IsRebuildingIndex bool
+	// HasReadErrors makes each read of a payload fail with an I/O error, which ends before it counts as permanent.
+	HasReadErrors bool
+	// CachesAllChunks makes Read return even a corrupt chunk intact, until a read of the device finds the corruption.
+	CachesAllChunks bool
 
 	// AppendCount counts the appends of chunks that the store has accepted.
 	AppendCount int
@@ -190,7 +194,7 @@ func (d *Disk) resetBootState() {
 	d.hasFailed, d.RegisterReadRefusalProbability = false, 0
 	for _, chunks := range d.image.segments {
 		for index := range chunks {
-			chunks[index].isKnownCorrupt = false
+			chunks[index].isKnownCorrupt, chunks[index].hasFailedRead = false, false
 		}
 	}
 }
