@@ -14,9 +14,9 @@ Reading the code showed three worse cases:
 - A background check reads such records and files again, at growing intervals, and forgets the damage once they are intact.
 - A compaction copies only verified records, and frees no block of any other.
 - A scan that meets an error marks its file as incomplete in the index. The reclaimer scans it again, and indexes what has become readable.
-- For 5 minutes `FindEnd` returns `ErrUnreadable` with an end that such an error may have shortened, so the fence gets no reply. Audits still see a short copy, so repair starts at once.
+- For 5 minutes `FindEnd` returns `ErrUnreadable` with an end that such an error may have shortened, so the fence gets no reply unless the witness confirms that end. The first version lacked that exception, and blocked a recovery after a failed sync had left an unreadable tail. Audits still see a short copy, so repair starts at once.
 
 **Tests.** `TestReadErrorThatPassesDestroysNothing` starts an error at each read of a store's life, for one attempt, five, or all later ones.
-`TestUnreadableChunksAreNeitherAbsentNorForgotten`.
+`TestUnreadableChunksAreNeitherAbsentNorForgotten`. The simulator has the fault `read_errors`, and `TestReadErrorOnAllReplicasTruncatesNoAckedTail`.
 
 **Cost.** A recovery that needs the reply of a replica with a bad block waits up to 5 minutes.

@@ -6,7 +6,7 @@ After a crash the scrubber found none.
 **Cause.** Repair skipped the chunks that a cached read returned. And an uncached read evicted only its own blocks, which the kernel ignores
 inside the large folios that the readahead of a scan creates.
 
-**Fix.** Repair compares with `ReadUncached`. An uncached read always evicts whole 2 MiB ranges, which also covers `FindEnd` with `verify`, the output
+**Fix.** Repair compares with `ReadUncached`, and verifies a copy whose sources ended early. An uncached read always evicts whole 2 MiB ranges, which also covers `FindEnd` with `verify`, the output
 of a compaction, and the reads of a backup program. Scans read the device too.
 
 **Tests.** `TestChunkVerificationReadsTheDevice`, now after a sequential read, and `TestRepairDoesNotTrustThePageCache`.

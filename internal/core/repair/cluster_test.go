@@ -76,7 +76,11 @@ func (s faultyStore) Read(key record.SegmentKey, from, end protocol.Offset, maxB
 }
 
 func (s faultyStore) ReadUncached(key record.SegmentKey, from, end protocol.Offset, maxBytes int, done func([]protocol.Chunk, error)) {
-	s.Read(key, from, end, maxBytes, done)
+	if s.cluster.unreadableNode == s.node {
+		s.Read(key, from, end, maxBytes, done)
+		return
+	}
+	s.ChunkStore.ReadUncached(key, from, end, maxBytes, done)
 }
 
 func (s faultyStore) FindEnd(key record.SegmentKey, start protocol.Offset, verify bool, done func(protocol.Offset, error)) {

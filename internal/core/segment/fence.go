@@ -140,11 +140,12 @@ func (r *Replica) scanStoredPrefix(request *Fence, reply *FenceReply, done func(
 func (r *Replica) findStoredEnd(request *Fence, reply *FenceReply, done func(*FenceReply, error)) {
 	from := reply.End
 	r.chunks.FindEnd(request.Key, from, request.Verify, func(end protocol.Offset, err error) {
-		if err != nil {
+		isAuthoritative := r.matchesWitness(request.Key, request.Boot, end)
+		if err != nil && !coversAcknowledgedChunks(err, isAuthoritative) {
 			done(nil, err)
 			return
 		}
-		reply.End, reply.IsAuthoritative = end, r.matchesWitness(request.Key, request.Boot, end)
+		reply.End, reply.IsAuthoritative = end, isAuthoritative
 		r.countStoredFlags(request.Key, from, reply, done)
 	})
 }

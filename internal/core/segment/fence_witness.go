@@ -1,7 +1,10 @@
 package segment
 
 import (
+	"errors"
+
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -20,6 +23,11 @@ func (r *Replica) matchesWitness(key record.SegmentKey, scope topology.BootID, s
 	return isKnown && storedEnd >= acknowledgedEnd
 }
 
+// coversAcknowledgedChunks interprets the error of FindEnd. What an I/O error hides beyond the witness's end was never acknowledged.
+func coversAcknowledgedChunks(err error, matchesWitness bool) bool {
+	return matchesWitness && (err == nil || errors.Is(err, env.ErrUnreadable))
+}
+
 // CheckWitness reports, possibly at once, whether W2 would make the reply to request authoritative.
 // It raises no fence.
 func (r *Replica) CheckWitness(request Fence, done func(isAuthoritative bool)) {
@@ -28,6 +36,6 @@ func (r *Replica) CheckWitness(request Fence, done func(isAuthoritative bool)) {
 		return
 	}
 	r.chunks.FindEnd(request.Key, request.Start, false, func(end protocol.Offset, err error) {
-		done(err == nil && r.matchesWitness(request.Key, request.Boot, end))
+		done(coversAcknowledgedChunks(err, r.matchesWitness(request.Key, request.Boot, end)))
 	})
 }

@@ -167,7 +167,7 @@ func (r *fileRecovery) recoverFile(file writableFile) error {
 	length, hasUnreadableBlock := roundUpToBlock(r.progress.position), scan.unreadableBlocks.countBytes() > 0
 	r.hasStrayData = r.hasStrayData || scan.strayBlocks.countBytes() > 0
 	if hasUnreadableBlock {
-		r.directory.reportCorruption(location{r.progress.file, -1}, nil, errors.New("file has unreadable blocks"))
+		r.directory.reportCorruption(location{r.progress.file, scan.fileBytes}, nil, errors.New("file has unreadable blocks"))
 	} else {
 		err := file.Truncate(length)
 		if err != nil { // frees the preallocation
