@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -41,9 +42,15 @@ func TestFencedInputOfAPausedNodeBecomesARemainder(t *testing.T) {
 			if status.SessionStartOffset > 0 {
 				recording = recording[:status.SessionStartOffset]
 			}
-			path := filepath.Join(t.TempDir(), "input.ts")
-			require.NoError(t, os.WriteFile(path, append(recording, cluster.startClient(cluster.Nodes, "read", "news", "--live-log", epoch).requireSuccess()...), 0o600))
-			require.Equal(t, hashTracks(t, clip), hashTracks(t, path))
+			remainder, path := cluster.startClient(cluster.Nodes, "read", "news", "--live-log", epoch).requireSuccess(), filepath.Join(t.TempDir(), "input.ts")
+			require.NoError(t, os.WriteFile(path, remainder, 0o600))
+			expected, actual := hashTracks(t, clip), hashTracks(t, path)
+			require.Equal(t, expected["0"][len(expected["0"])-len(actual["0"]):], actual["0"], "the remainder plays alone")
+			if start := bytes.LastIndex(recording, remainder[:min(len(remainder), 3*188)]); start >= 0 { // It repeats the last keyframe.
+				recording = recording[:start]
+			}
+			require.NoError(t, os.WriteFile(path, append(recording, remainder...), 0o600))
+			require.Equal(t, expected, hashTracks(t, path))
 
 			cluster.startClient(cluster.Nodes, "delete", "news").requireSuccess()
 			cluster.publishBytes(cluster.Nodes, "news", []byte("reused"))

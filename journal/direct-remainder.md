@@ -17,8 +17,9 @@ The remainders of live-first sessions stay in the record, at about 20 bytes each
 **Deletion.** The node may write at any later time, so no check before the write suffices. The log is named by an epoch of its session, and is obsolete below `DeletionEpoch`.
 Model R shows that the three obvious alternatives fail: the flag `Deleted`, which the next session clears; the epoch at the time of the listing; and a write before the listing, which repair deletes.
 
-**Overlap.** A recovery may commit chunks that the old node never saw acked. The node compares its chunks with the stream's, and keeps only the rest, so the recording and the remainder concatenate exactly.
-If that read fails it keeps everything.
+**Overlap.** A recovery may commit chunks that the old node never saw acked. The node compares its chunks with the stream's, and keeps only the rest, or everything if that read fails.
+The first version stopped there, so that the recording and the remainder concatenated exactly. But a fragment shorter than a GOP then had no tables and no keyframe, and no player opened it.
+The node now also copies the stream's chunks from the last keyframe on, up to 16 MiB.
 
 **One path.** A fenced session is a detached one: it spools the rest of its socket, and writes the log after the connection has closed. A first design kept it attached to the new log, which needed
 a second set of rules for a lost quorum and for a cluster below release 5. With the spool, both are retries.

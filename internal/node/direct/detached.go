@@ -16,6 +16,8 @@ import (
 const (
 	// maxDetachedBytes bounds the payloads that the detached sessions of a node also keep in memory.
 	maxDetachedBytes = 256 << 20
+	// maxRepeatedBytes bounds the part of a remainder that the stream also has. It is 20 s at 6 Mbps.
+	maxRepeatedBytes = 16 << 20
 	// remainderRetryInterval is long, because a remainder may wait for a whole rolling upgrade.
 	remainderRetryInterval = time.Second
 )
@@ -49,7 +51,7 @@ func (s *session) detach(cause error) {
 	}
 	s.spool = createSpool(s.handler.SpoolDirectory, spoolHeader{
 		Stream: s.hello.Stream, State: s.hello.State, Attempt: s.hello.Attempt, Attributes: s.hello.Attributes, Protocol: s.hello.Protocol, Address: s.hello.Address,
-		Epoch: s.epoch, IsFenced: s.isFenced || s.revocation.Load() != nil, StartedAt: s.startedAt,
+		Epoch: s.epoch, KeyframeOffset: s.keyframeOffset, IsFenced: s.isFenced || s.revocation.Load() != nil, StartedAt: s.startedAt,
 	}, s.handler.isDiskUsable)
 	for _, chunk := range s.unacked {
 		_ = s.spool.appendChunk(chunk) // syncFile returns the same error.
@@ -133,11 +135,25 @@ func (s *session) retryCommit() (err error) {
 // createRemainder directs the later attempts of a fenced session to its remainder, unless the stream has every chunk.
 func (s *session) createRemainder() error {
 	storedCount, err := s.connection.CreateRemainder(s.hello.Stream, s.epoch, s.unacked)
-	s.unacked = s.unacked[storedCount:]
+	s.releaseChunks(storedCount)
 	if err == nil && len(s.unacked) > 0 {
+		s.unacked = append(s.readFromKeyframe(), s.unacked...)
 		s.hello.RemainderEpoch, s.hello.AckedOffset = s.epoch, s.unacked[0].Offset
 	}
 	return err
+}
+
+// readFromKeyframe returns the chunks of the stream that a decoder needs before the first unacked one, if it can.
+func (s *session) readFromKeyframe() []protocol.Chunk {
+	first := s.unacked[0]
+	if s.keyframeOffset == nil || first.Flags&protocol.FlagKeyframe != 0 || first.Offset-*s.keyframeOffset > maxRepeatedBytes {
+		return nil
+	}
+	chunks := s.connection.ReadChunks(s.hello.Stream, *s.keyframeOffset, first.Offset)
+	for index := range chunks {
+		chunks[index].SetWriteClock(first.GetWriteClock())
+	}
+	return chunks
 }
 
 // resumeSpooledSessions continues the sessions that an earlier boot has left detached. An unreadable file stays.
@@ -164,7 +180,7 @@ func (h *handler) resumeSession(opened *spool, header spoolHeader, chunks []prot
 	// The attempts since the header were at least resumeRetryInterval apart. A stale one only leads to a remainder.
 	attempt := header.Attempt + uint32(max(time.Since(header.CreatedAt), 0)/resumeRetryInterval)
 	s.hello = ingest.Hello{Stream: header.Stream, State: header.State, Attempt: attempt, AckedOffset: chunks[0].Offset, Attributes: header.Attributes, Protocol: header.Protocol, Address: header.Address}
-	s.spool, s.detachCause, s.connection = opened, errRestarted, h.Publisher.Open(nil)
+	s.keyframeOffset, s.spool, s.detachCause, s.connection = header.KeyframeOffset, opened, errRestarted, h.Publisher.Open(nil)
 	s.connection.Close(nil)
 	s.isClosing.Store(true)
 	s.progress.addChunk(chunks[len(chunks)-1].ChunkHeader)

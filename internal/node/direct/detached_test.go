@@ -27,6 +27,8 @@ type testEncoder struct {
 	// ctx ends when the node disconnects the encoder.
 	ctx  context.Context
 	sent []byte
+	// keyframeInterval, if not 0, is the number of chunks per keyframe.
+	keyframeInterval int
 }
 
 func (c *simulatedCluster) startEncoder() *testEncoder {
@@ -42,7 +44,11 @@ func (e *testEncoder) sendChunks(t *testing.T, count int) {
 		index := len(e.sent) / testChunkBytes
 		payload := bytes.Repeat([]byte{byte(index + 1)}, testChunkBytes)
 		e.sent = append(e.sent, payload...)
-		require.NoError(t, e.WriteChunk(media.Chunk{Payload: payload, Timestamp: time.Duration(index) * frameDuration}))
+		chunk := media.Chunk{Payload: payload, Timestamp: time.Duration(index) * frameDuration}
+		if e.keyframeInterval > 0 && index%e.keyframeInterval == 0 {
+			chunk.Flags = protocol.FlagKeyframe
+		}
+		require.NoError(t, e.WriteChunk(chunk))
 	}
 }
 
@@ -118,6 +124,26 @@ func TestInputThatATakeoverFencesBecomesARemainder(t *testing.T) {
 				c.reconnectOwner(0)
 				c.requireKeptInput(e, 3)
 			})
+		})
+	}
+}
+
+func TestRemainderStartsAtAKeyframe(t *testing.T) {
+	for committedCount, firstIndex := range map[int]int{10: 10, 13: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startSimulatedCluster(t)
+			e := c.startEncoder()
+			e.keyframeInterval = 5
+			e.sendChunks(t, committedCount-3)
+			time.Sleep(time.Second)
+			c.isolateOwner()
+			e.sendChunks(t, 4)
+			require.Error(t, e.Close(nil))
+			c.replaceEncoder()
+			c.reconnectOwner(0)
+			inStream, inRemainders := c.readKeptInput()
+			require.Len(t, inStream, committedCount*testChunkBytes)
+			require.True(t, bytes.Equal(e.sent[firstIndex*testChunkBytes:], inRemainders), "remainder_bytes=%d", len(inRemainders))
 		})
 	}
 }

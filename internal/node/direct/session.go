@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -48,10 +49,12 @@ type session struct {
 	epoch protocol.Epoch
 	// unacked ends at written. The window of the connection bounds it until the session is detached.
 	// A chunk without a payload is in the spool.
-	unacked  []protocol.Chunk
-	written  protocol.Offset
-	progress inputProgress
-	joins    mpegts.JoinMarker
+	unacked []protocol.Chunk
+	written protocol.Offset
+	// keyframeOffset is that of the last keyframe below unacked, or nil.
+	keyframeOffset *protocol.Offset
+	progress       inputProgress
+	joins          mpegts.JoinMarker
 	// isProbed is set when an encoder waits for the session, on a node that has a quorum.
 	isProbed atomic.Bool
 	// isYielding is set while the latest attempt of a detached session has failed although an encoder waited.
@@ -260,8 +263,17 @@ func (s *session) acquireLease() error {
 // releaseCommitted waits for the takeover, and returns an error once the connection has closed.
 func (s *session) releaseCommitted() error {
 	committed, err := s.updateAckedOffset()
-	s.unacked = slices.DeleteFunc(s.unacked, func(chunk protocol.Chunk) bool { return chunk.End() <= committed })
+	s.releaseChunks(sort.Search(len(s.unacked), func(index int) bool { return s.unacked[index].End() > committed }))
 	return err
+}
+
+func (s *session) releaseChunks(count int) {
+	for _, chunk := range s.unacked[:count] {
+		if chunk.Flags&protocol.FlagKeyframe != 0 {
+			s.keyframeOffset = new(chunk.Offset)
+		}
+	}
+	s.unacked = slices.Delete(s.unacked, 0, count)
 }
 
 // updateAckedOffset is like releaseCommitted, but leaves unacked unchanged.

@@ -28,8 +28,9 @@ type spoolHeader struct {
 	State            ingest.ResumeState
 	Attempt          uint32
 	Attributes       record.SessionAttributes
-	// Epoch and StartedAt are those of the session. IsFenced is set if its input must not enter the stream.
+	// Epoch, KeyframeOffset and StartedAt are those of the session. IsFenced is set if its input must not enter the stream.
 	Epoch                protocol.Epoch
+	KeyframeOffset       *protocol.Offset
 	IsFenced             bool
 	StartedAt, CreatedAt time.Time
 }

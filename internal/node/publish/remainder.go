@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"bytes"
+
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
 )
@@ -20,4 +22,24 @@ func (c *Connection) CreateRemainder(stream string, epoch protocol.Epoch, chunks
 		return 0, err
 	}
 	return host.Await(c.ctx, s.loop, func(done func(int, error)) { s.engine.Ingest.CreateRemainder(stream, epoch, chunks, done) })
+}
+
+// ReadChunks returns copies of the committed chunks of stream from the offset from to end, or nil if a read fails.
+func (c *Connection) ReadChunks(stream string, from, end protocol.Offset) (all []protocol.Chunk) {
+	for from < end {
+		chunks, err := host.Await(c.ctx, c.service.loop, func(done func([]protocol.Chunk, error)) {
+			c.service.engine.Reads.Read(stream, from, end, func(chunks []protocol.Chunk, err error) {
+				var copies []protocol.Chunk
+				for _, chunk := range chunks {
+					copies = append(copies, protocol.Chunk{ChunkHeader: chunk.ChunkHeader, Payload: bytes.Clone(chunk.Payload)})
+				}
+				done(copies, err)
+			})
+		})
+		if err != nil || len(chunks) == 0 {
+			return nil
+		}
+		all, from = append(all, chunks...), chunks[len(chunks)-1].End()
+	}
+	return all
 }
