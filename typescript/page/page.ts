@@ -1,6 +1,8 @@
 // Goes live from a camera. The URL's fragment can fill the form: #servers=URL,URL&stream=NAME&token=TOKEN
 
+import { listSavedBacklogs } from "../src/index.js";
 import { MediaStreamPublisher, type MediaStreamPublisherStatus } from "../src/media_stream.js";
+import { addOffer, hasUnsavedOffer } from "./offers.js";
 
 const form = document.querySelector("form")!;
 const fields = document.querySelector("fieldset")!;
@@ -9,7 +11,6 @@ const startButton = document.querySelector<HTMLButtonElement>("#start")!;
 const endButton = document.querySelector<HTMLButtonElement>("#end")!;
 const statusText = document.querySelector("#status")!;
 const problemText = document.querySelector("#problem")!;
-const downloadLink = document.querySelector<HTMLAnchorElement>("#download")!;
 
 function showStatus(status: MediaStreamPublisherStatus): void {
   const state = endButton.disabled ? "Delivering the rest" : status.isConnected ? `Live on ${status.node}` : "Connecting, and still recording";
@@ -18,6 +19,7 @@ function showStatus(status: MediaStreamPublisherStatus): void {
     status.isPaused && "The buffer is full, so the camera is paused.",
     status.pausedMs > 0 && `${Math.ceil(status.pausedMs / 1000)} s were not recorded.`,
     status.skippedFrameCount > 0 && `This device was too slow to encode ${status.skippedFrameCount} frames.`,
+    status.trackError?.message,
     status.lastError?.message,
   ]
     .filter(Boolean)
@@ -40,20 +42,26 @@ async function broadcast(camera: MediaStream, values: FormData): Promise<void> {
   };
   try {
     await live.done;
-    const status = live.getStatus();
-    showStatus(status);
-    statusText.textContent = `Ended. All ${status.videoFrameCount} video frames and ${status.audioFrameCount} audio frames are stored.`;
+  } catch (error) {
+    if (error !== live.getStatus().trackError) throw error;
   } finally {
     clearInterval(timer);
-    offerDownload(live.publisher.listUnackedPayloads(), `${getValue("stream")}-undelivered.ts`);
+    addOffer({ id: live.publisher.backlogId, data: new Blob(live.publisher.listUnackedPayloads()) });
   }
+  const status = live.getStatus();
+  showStatus(status);
+  statusText.textContent = `Ended. All ${status.videoFrameCount} video frames and ${status.audioFrameCount} audio frames are stored.`;
 }
 
-function offerDownload(payloads: Uint8Array<ArrayBuffer>[], name: string): void {
-  if (payloads.length === 0) return;
-  URL.revokeObjectURL(downloadLink.href);
-  Object.assign(downloadLink, { href: URL.createObjectURL(new Blob(payloads, { type: "video/mp2t" })), download: name, hidden: false });
-}
+// The browser's storage may be missing or full, so the page's memory may have the only copy.
+onbeforeunload = (event) => {
+  if (startButton.disabled || hasUnsavedOffer()) event.preventDefault();
+};
+
+listSavedBacklogs().then(
+  (backlogs) => backlogs.forEach(addOffer),
+  (error) => console.warn("Saved video cannot be read:", error),
+);
 
 form.onsubmit = async (event) => {
   event.preventDefault();
@@ -61,8 +69,6 @@ form.onsubmit = async (event) => {
   let camera: MediaStream | undefined;
   startButton.disabled = fields.disabled = true;
   problemText.textContent = "";
-  // The unacked video is only in this page's memory.
-  onbeforeunload = (event) => event.preventDefault();
   try {
     if (!isSecureContext) throw new Error("A browser allows the camera only on https:// and on localhost.");
     camera = await navigator.mediaDevices.getUserMedia({ audio: true, video: { width: 1280, height: 720, facingMode: String(values.get("camera")) } });
@@ -73,7 +79,6 @@ form.onsubmit = async (event) => {
     problemText.textContent = error instanceof Error ? error.message : String(error);
   } finally {
     for (const track of camera?.getTracks() ?? []) track.stop();
-    onbeforeunload = null;
     startButton.disabled = fields.disabled = false;
     endButton.disabled = true;
   }

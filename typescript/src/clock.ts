@@ -1,14 +1,22 @@
-/** A smaller step of the calendar is an adjustment, and not a sleep. */
-const minSleepMs = 1000;
+import os from "os"; // A bundler for browsers replaces it with an empty stub.
 
+/** Some systems report their uptime in whole seconds. */
+const minSleepMs = 2000;
+
+const readSleepMs = () => (os.uptime ? os.uptime() * 1000 - performance.now() : 0);
+const initialSleepMs = readSleepMs();
 let calendarOffsetMs = Date.now() - performance.now();
 let sleepMs = 0;
 
-/** Returns a positive, monotonic time that includes sleep, during which performance.now() stops on most systems. */
+/**
+ * Returns a positive, monotonic time. performance.now() stops during a sleep on most systems. The calendar then
+ * steps, as it does when it is set, and only the uptime tells the two apart. A browser has none, and omits the sleep.
+ */
 export function readClockMs(): number {
   const nowMs = performance.now();
   const stepMs = Date.now() - nowMs - calendarOffsetMs;
   calendarOffsetMs += stepMs;
-  if (stepMs > minSleepMs) sleepMs += stepMs;
+  const uptimeStepMs = stepMs > minSleepMs ? readSleepMs() - initialSleepMs - sleepMs : 0;
+  if (uptimeStepMs > minSleepMs) sleepMs += uptimeStepMs;
   return Math.floor(nowMs + sleepMs) + 1;
 }

@@ -8,30 +8,65 @@ export interface ConnectionHandler {
   handleClose(connection: Connection, error: Error): void;
 }
 
-const Socket = globalThis.WebSocket ?? (NodeWebSocket as unknown as typeof WebSocket);
+/** The WebSocket of Node.js 22 has no terminate, so ws is preferred. */
+const isBrowser = !NodeWebSocket.prototype?.terminate;
+const Socket = isBrowser ? WebSocket : (NodeWebSocket as unknown as typeof WebSocket);
+
+/**
+ * A browser delays each WebSocket after a failed one, Firefox by up to 60 s. So once a dial has failed, the next waits
+ * for an HTTP probe. That applies only to a server that has answered one, since a page's policy may forbid them.
+ */
+const probedServers = new Set<string>();
+const failedServers = new Set<string>();
+
+async function probeServer(server: string, signal: AbortSignal): Promise<void> {
+  await fetch(`${server}/healthz`, { mode: "no-cors", cache: "no-store", credentials: "omit", signal });
+  probedServers.add(server);
+}
 
 /** One WebSocket to a node. Its handler gets no call after close. */
 export class Connection {
   isOpen = false;
-  /** The time since the dial, the upgrade or the last frame. The owner of the Connection advances it. */
-  silenceMs = 0;
-  private readonly socket: WebSocket;
+  private activeMs = performance.now();
+  private socket?: WebSocket;
+  private readonly probing = new AbortController();
 
   constructor(
     readonly server: string,
     stream: string,
     private token: string,
-    handler: ConnectionHandler,
+    private readonly handler: ConnectionHandler,
   ) {
-    this.socket = new Socket(`${server.replace(/^http/, "ws")}/v1/streams/${stream}/publish?${new URLSearchParams({ token })}`, subprotocol);
+    const url = `${server.replace(/^http/, "ws")}/v1/streams/${stream}/publish?${new URLSearchParams({ token })}`;
+    const { signal } = this.probing;
+    const probe = probedServers.has(server) && failedServers.has(server) ? probeServer(server, signal) : Promise.resolve();
+    failedServers.add(server);
+    probe.then(() => signal.aborted || this.openSocket(url)).catch(() => signal.aborted || this.fail("cannot be reached"));
+  }
+
+  /** The time since the dial, the upgrade, the last frame or resetSilence. */
+  get silenceMs(): number {
+    return performance.now() - this.activeMs;
+  }
+
+  resetSilence(): void {
+    this.activeMs = performance.now();
+  }
+
+  private fail(reason: string): void {
+    this.close();
+    this.handler.handleClose(this, new BatonError("connection_lost", `${this.server} ${reason}`));
+  }
+
+  private openSocket(url: string): void {
+    const { server, handler } = this;
+    this.socket = new Socket(url, subprotocol);
     this.socket.binaryType = "arraybuffer";
-    const fail = (reason: string) => {
-      this.close();
-      handler.handleClose(this, new BatonError("connection_lost", `${server} ${reason}`));
-    };
     this.socket.onopen = () => {
       this.isOpen = true;
-      this.silenceMs = 0;
+      this.resetSilence();
+      failedServers.delete(server);
+      if (isBrowser && !probedServers.has(server)) probeServer(server, this.probing.signal).catch(() => {}); // Then no dial waits for a probe.
       handler.handleOpen(this);
     };
     this.socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
@@ -39,19 +74,19 @@ export class Connection {
       try {
         frame = decodeFrame(data);
       } catch {
-        return fail("sent a malformed frame");
+        return this.fail("sent a malformed frame");
       }
-      this.silenceMs = 0;
+      this.resetSilence();
       handler.handleFrame(this, frame);
     };
     this.socket.onclose = this.socket.onerror = (event: Event) => {
       const detail = "message" in event && event.message ? ` (${event.message})` : ""; // A browser gives none.
-      fail((this.isOpen ? "closed the connection" : "cannot be reached") + detail);
+      this.fail((this.isOpen ? "closed the connection" : "cannot be reached") + detail);
     };
   }
 
   sendBytes(frame: Uint8Array<ArrayBuffer>): void {
-    if (this.isOpen) this.socket.send(frame);
+    if (this.isOpen) this.socket?.send(frame);
   }
 
   sendFrame(type: FrameType, body?: object): void {
@@ -67,6 +102,8 @@ export class Connection {
 
   close(): void {
     this.isOpen = false;
+    this.probing.abort();
+    if (!this.socket) return;
     this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
     this.socket.onerror = () => {}; // ws throws an error that has no listener.
     // The closing handshake would wait for a silent node, and keep a Node.js process running.

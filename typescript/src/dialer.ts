@@ -47,10 +47,7 @@ export class Dialer {
 
   /** Dials if that is due. elapsedMs is the time since the previous call. */
   advance(elapsedMs: number): void {
-    for (const connection of this.connections) {
-      connection.silenceMs += elapsedMs;
-      if (connection.silenceMs > dialTimeoutMs) this.removeConnection(connection);
-    }
+    for (const connection of this.connections) if (connection.silenceMs > dialTimeoutMs) this.removeConnection(connection);
     this.delayMs -= elapsedMs;
     if (this.delayMs > 0 || this.connections.some((connection) => connection.isOpen)) return;
     if (this.queue.length === 0) {

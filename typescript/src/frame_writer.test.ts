@@ -7,11 +7,9 @@ const createVideoData = (byteCount = 10) => Uint8Array.from({ length: byteCount 
 
 function createWriter(options: FrameWriterOptions) {
   const sink = { chunks: [] as (ChunkOptions & { payload: Uint8Array })[], isFull: false };
-  const write = (payload: Uint8Array, chunkOptions: ChunkOptions) => {
-    if (sink.isFull) throw new Error("buffer_full");
-    sink.chunks.push({ ...chunkOptions, payload });
-  };
-  const writer = new FrameWriter({ write, expectContinuousInput() {} }, options);
+  const checkSpace = () => assert(!sink.isFull, "buffer_full");
+  const appendPayload = (payload: Uint8Array, chunkOptions: ChunkOptions) => void sink.chunks.push({ ...chunkOptions, payload });
+  const writer = new FrameWriter({ checkSpace, appendPayload, addFlushCallback() {}, expectContinuousInput() {} }, options);
   const writeVideo = (milliseconds: number, isKeyframe: boolean, data = createVideoData()) => writer.writeVideo({ data, timestampMicroseconds: 1000 * milliseconds, isKeyframe });
   const describeChunks = () => sink.chunks.map((chunk) => `${chunk.timestampMicroseconds! / 1000}${chunk.isKeyframe ? "K" : ""}${chunk.isDiscontinuity ? "D" : ""}`).join(" ");
   return { writer, sink, writeVideo, describeChunks };
@@ -48,17 +46,40 @@ test("frames of every size keep their bytes, also when a write is repeated", () 
 test("segments start at keyframes, and a timestamp jump is a discontinuity at the next", () => {
   const { writeVideo, describeChunks } = createWriter({ video: "h264" });
   for (const frame of "0K 400K 800K 840 5000K 5040 100 140K".split(" ")) writeVideo(parseInt(frame), frame.endsWith("K"));
-  assert.equal(describeChunks(), "0KD 400 800K 840 5000KD 5040 100 140KD");
+  assert.equal(describeChunks(), "0KD 400 800K 840 5000KD 5040 5080 140KD");
 });
 
-test("audio waits for the first keyframe, or starts the segments of a stream without video", () => {
+/** Returns the stream types of each PMT. */
+function listTables(chunks: { payload: Uint8Array }[]): string[] {
+  const data = Buffer.concat(chunks.map(({ payload }) => payload));
+  const packets = Array.from({ length: data.length / 188 }, (_, index) => data.subarray(188 * index, 188 * (index + 1)));
+  return packets
+    .filter((packet) => (packet.readUInt16BE(1) & 0x1fff) === 0x1000)
+    .map((packet) => [...packet.subarray(5 + packet[4]! + 13, -4).filter((_, index) => index % 5 === 0)].join());
+}
+
+test("the first frames wait for the other track for 1 s, and the tables list only tracks with a frame", (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
   const both = createWriter({ video: "h264", audio: "aac" });
   both.writer.writeAudio({ data: adtsFrame, timestampMicroseconds: 0 });
-  assert.throws(() => both.writer.flush(), /1 audio frames are not written/);
   both.writeVideo(30, true);
-  both.writer.flush();
-  assert.equal(both.describeChunks(), "30KD 30");
+  assert.equal(both.describeChunks(), "0KD 30");
+  assert.deepEqual(listTables(both.sink.chunks), ["27,15", "27,15"]);
 
+  const idle = createWriter({ video: "h264", audio: "aac" });
+  idle.writeVideo(0, true);
+  assert.equal(idle.describeChunks(), "");
+  context.mock.timers.tick(1000);
+  assert.deepEqual(listTables(idle.sink.chunks), ["27"]);
+
+  const late = createWriter({ video: "h264", audio: "aac" });
+  for (let index = 0; index < 1000; index++) late.writer.writeAudio({ data: adtsFrame, timestampMicroseconds: 20_000 * index });
+  assert.equal(late.sink.chunks.length, 1000);
+  late.writeVideo(20_000, true);
+  assert.deepEqual([...new Set(listTables(late.sink.chunks))], ["15", "27,15"]);
+});
+
+test("audio starts the segments of a stream without video", () => {
   const audio = createWriter({ audio: "aac" });
   for (const milliseconds of [0, 400, 800]) audio.writer.writeAudio({ data: adtsFrame, timestampMicroseconds: 1000 * milliseconds });
   assert.equal(audio.describeChunks(), "0KD 400 800K");

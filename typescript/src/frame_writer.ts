@@ -1,12 +1,8 @@
-import { findFirstUnitHeader, Muxer, type VideoCodec } from "./mpegts.js";
+import { Marker } from "./marker.js";
+import { findFirstUnitHeader, Muxer, scanPicture, type VideoCodec } from "./mpegts.js";
 import type { ChunkOptions } from "./protocol.js";
 
-/** The least time between two chunks that start an HLS segment. */
-const minSegmentMicroseconds = 750_000;
-/** HLS joins timestamps across a shorter step. */
-const maxStepMicroseconds = 1_000_000;
-/** About 10 s. */
-const maxHeldAudioFrameCount = 500;
+const defaultTrackTimeoutMs = 1000;
 const maxAdtsFrameBytes = 8191;
 
 export interface FrameWriterOptions {
@@ -34,45 +30,57 @@ export interface EncodedVideoFrame {
 
 /** The part of a Publisher that a FrameWriter uses. */
 export interface ChunkWriter {
-  write(payload: Uint8Array, options: ChunkOptions): void;
+  checkSpace(byteCount: number): void;
+  appendPayload(payload: Uint8Array, options: ChunkOptions): void;
+  addFlushCallback(flush: () => void): void;
   expectContinuousInput(): void;
 }
 
+interface HeldFrame {
+  decodeMicroseconds: number;
+  write(): void;
+}
+
 /**
- * Publishes encoded frames as MPEG-TS, one chunk each, with the flags and timestamps that HLS needs.
+ * Publishes encoded frames as MPEG-TS, with the flags and timestamps that HLS needs.
  * A call that throws, as for buffer_full, takes nothing of its frame, and can be repeated.
  */
 export class FrameWriter {
-  private readonly muxer: Muxer;
-  /** The audio that precedes the first video frame, and is written after it. */
-  private readonly heldAudioFrames: EncodedAudioFrame[] = [];
-  /** The main track is the video, or else the audio. mainTime is the decode time of its last frame. */
-  private mainTime?: number;
-  private mainStep = 0;
-  private segmentTime = 0;
-  private hasTimestampJump = false;
+  private readonly muxer = new Muxer();
+  private readonly marker = new Marker();
+  private hasVideoFrame = false;
+  /** The first frames, until each track has one. Players expect the first tables to list every track. */
+  private heldFrames?: { video: HeldFrame[]; audio: HeldFrame[] };
+  private holdTimer?: ReturnType<typeof setTimeout>;
 
+  /** trackTimeoutMs limits the wait for a track's first frame, in real time and in media time. */
   constructor(
     private readonly publisher: ChunkWriter,
     private readonly options: FrameWriterOptions,
+    private readonly trackTimeoutMs = defaultTrackTimeoutMs,
   ) {
     if (![undefined, "h264", "h265"].includes(options.video) || ![undefined, "aac"].includes(options.audio) || !(options.video || options.audio)) {
       throw new TypeError(`video=${options.video} and audio=${options.audio}, expected video h264 or h265, audio aac, or both`);
     }
-    this.muxer = new Muxer(options.video, options.audio !== undefined);
+    if (options.video && options.audio) this.heldFrames = { video: [], audio: [] };
+    publisher.addFlushCallback(() => this.flush());
     publisher.expectContinuousInput();
   }
 
   writeVideo({ data, timestampMicroseconds, decodeTimestampMicroseconds = timestampMicroseconds, isKeyframe, isDiscontinuity }: EncodedVideoFrame): void {
-    if (!this.options.video) throw new TypeError("writeVideo needs the option video");
+    const codec = this.options.video;
+    if (!codec) throw new TypeError("writeVideo needs the option video");
     if (findFirstUnitHeader(data) === undefined) throw new TypeError("the video frame does not begin with a start code; configure the encoder for Annex B");
-    if (!isKeyframe && this.mainTime === undefined) throw new TypeError("the first video frame must be a keyframe");
+    if (!isKeyframe && !this.hasVideoFrame) throw new TypeError("the first video frame must be a keyframe");
     checkTimestamp(timestampMicroseconds);
     checkTimestamp(decodeTimestampMicroseconds);
-    this.writeHeldAudio();
-    this.writeMainFrame(decodeTimestampMicroseconds, isKeyframe, isDiscontinuity ?? false, () =>
-      this.muxer.encodeVideo(data, timestampMicroseconds, decodeTimestampMicroseconds, isKeyframe),
-    );
+    const decodeTime = Math.round(decodeTimestampMicroseconds);
+    this.addFrame(codec, decodeTime, data, (data) => {
+      const payload = this.muxer.encodeVideo(data, timestampMicroseconds, decodeTimestampMicroseconds, isKeyframe);
+      if (isDiscontinuity) this.marker.endTimeline();
+      this.publisher.appendPayload(payload, this.marker.markVideo({ decodeTime, isKeyframe, byteCount: payload.length, ...scanPicture(codec, data) }));
+    });
+    this.hasVideoFrame = true;
   }
 
   writeAudio({ data, timestampMicroseconds }: EncodedAudioFrame): void {
@@ -81,56 +89,33 @@ export class FrameWriter {
       throw new TypeError(`the audio frame of ${data.length} bytes is not one ADTS frame; configure the encoder for ADTS`);
     }
     checkTimestamp(timestampMicroseconds);
-    if (!this.options.video) {
-      this.writeMainFrame(timestampMicroseconds, true, false, (startsSegment) => this.muxer.encodeAudio(data, timestampMicroseconds, startsSegment));
-    } else if (this.mainTime !== undefined) {
-      this.writeHeldAudio();
-      this.writeAudioChunk({ data, timestampMicroseconds });
-    } else if (this.heldAudioFrames.length < maxHeldAudioFrameCount) {
-      this.heldAudioFrames.push({ data: Uint8Array.from(data), timestampMicroseconds });
-    } else {
-      throw new RangeError(`${maxHeldAudioFrameCount} audio frames are waiting for the first video frame`);
-    }
+    const decodeTime = Math.round(timestampMicroseconds);
+    this.addFrame("aac", decodeTime, data, (data) => {
+      const options = this.marker.markAudio(decodeTime, data, this.muxer.hasVideo);
+      this.publisher.appendPayload(this.muxer.encodeAudio(data, timestampMicroseconds, options.isKeyframe ?? false), options);
+    });
   }
 
-  /** Writes the audio that has waited for the first video frame. Call it before the end of the stream. */
+  /** Stops waiting for the first frame of a track. The publisher calls it when it ends or stops. */
   flush(): void {
-    this.writeHeldAudio();
-    if (this.heldAudioFrames.length > 0) throw new RangeError(`${this.heldAudioFrames.length} audio frames are not written, because no video frame was`);
-  }
-
-  private writeHeldAudio(): void {
-    while (this.mainTime !== undefined && this.heldAudioFrames[0]) {
-      this.writeAudioChunk(this.heldAudioFrames[0]);
-      this.heldAudioFrames.shift();
+    const { video = [], audio = [] } = this.heldFrames ?? {};
+    this.heldFrames = undefined;
+    clearTimeout(this.holdTimer);
+    while (video[0] || audio[0]) {
+      const isVideoNext = (video[0]?.decodeMicroseconds ?? Infinity) <= (audio[0]?.decodeMicroseconds ?? Infinity);
+      (isVideoNext ? video : audio).shift()!.write();
     }
   }
 
-  private writeAudioChunk({ data, timestampMicroseconds }: EncodedAudioFrame): void {
-    this.writeChunk(() => this.muxer.encodeAudio(data, timestampMicroseconds, false), { timestampMicroseconds: this.mainTime });
-  }
-
-  private writeMainFrame(time: number, canStartSegment: boolean, isMarked: boolean, encode: (startsSegment: boolean) => Uint8Array): void {
-    const step = time - (this.mainTime ?? time);
-    // A long step to a keyframe is a gap. One to another frame is a variable frame rate.
-    const hasTimestampJump = this.hasTimestampJump || step < 0 || (canStartSegment && step > this.mainStep + maxStepMicroseconds);
-    const isDiscontinuity = canStartSegment && (isMarked || hasTimestampJump || this.mainTime === undefined);
-    const isKeyframe = isDiscontinuity || (canStartSegment && time - this.segmentTime >= minSegmentMicroseconds);
-    this.writeChunk(() => encode(isKeyframe), { timestampMicroseconds: time, isKeyframe, isDiscontinuity });
-    this.mainTime = time;
-    this.mainStep = Math.max(step, 0);
-    this.hasTimestampJump = hasTimestampJump && !isDiscontinuity;
-    if (isKeyframe) this.segmentTime = time;
-  }
-
-  private writeChunk(encode: () => Uint8Array, options: ChunkOptions): void {
-    const packetCounts = new Map(this.muxer.packetCounts);
-    try {
-      this.publisher.write(encode(), options);
-    } catch (error) {
-      this.muxer.packetCounts = packetCounts;
-      throw error;
-    }
+  private addFrame(codec: VideoCodec | "aac", decodeMicroseconds: number, data: Uint8Array, write: (data: Uint8Array) => void): void {
+    this.publisher.checkSpace(data.length);
+    this.muxer.listTrack(codec);
+    if (!this.heldFrames) return write(data);
+    const { video, audio } = this.heldFrames;
+    const [frames, copy] = [codec === "aac" ? audio : video, Uint8Array.from(data)];
+    frames.push({ decodeMicroseconds, write: () => write(copy) });
+    this.holdTimer ??= setTimeout(() => this.flush(), this.trackTimeoutMs);
+    if ((video[0] && audio[0]) || Math.abs(decodeMicroseconds - frames[0]!.decodeMicroseconds) >= 1000 * this.trackTimeoutMs) this.flush();
   }
 }
 

@@ -1,11 +1,11 @@
 // Publishes a camera, a microphone or any other MediaStream. It runs only in a browser.
 
-import { type AudioSample, MediaStreamAudioTrackSource, MediaStreamVideoTrackSource, Mp4OutputFormat, NullTarget, Output, type VideoSample } from "mediabunny";
 import { AudioEncoding } from "./audio_encoding.js";
 import { toError } from "./error.js";
-import { FrameWriter } from "./frame_writer.js";
+import { type ChunkWriter, type EncodedAudioFrame, FrameWriter } from "./frame_writer.js";
 import { Interleaver } from "./interleaver.js";
 import { Publisher, type PublisherOptions, type PublisherStatus } from "./publisher.js";
+import { captureAudio, captureVideo } from "./track_capture.js";
 import { VideoEncoding } from "./video_encoding.js";
 
 /** The buffer keeps this much free for the frames that the encoders hold when capture pauses. */
@@ -14,6 +14,8 @@ const maxReserveBytes = 8 << 20;
 const audioOverheadBitsPerSecond = 50_000;
 const videoOverheadFactor = 1.05;
 const minVideoBitsPerSecond = 100_000;
+/** The longest that the first frames wait for the other track. A slow device takes seconds to start an encoder. */
+const trackTimeoutMs = 5000;
 
 export interface MediaStreamPublisherOptions extends PublisherOptions {
   /** The default is 2,500,000. */
@@ -39,26 +41,41 @@ export interface MediaStreamPublisherStatus extends PublisherStatus {
   /** Set while the buffer is full. Nothing is captured then, and pausedMs adds up that time. */
   isPaused: boolean;
   pausedMs: number;
+  /** The first failure of a track or its encoder. The other track continues. */
+  trackError: Error | undefined;
 }
 
-/** Encodes the first video track and the first audio track of a MediaStream, and publishes them as one session. */
+interface Track {
+  capture: { start(): Promise<void>; stop(): Promise<void>; setPaused(isPaused: boolean): void };
+  /** Writes what the encoder holds. */
+  finishEncoding(): Promise<void>;
+  stopping?: Promise<void>;
+}
+
+/**
+ * Encodes the first video track and the first audio track of a MediaStream, and publishes them as one session.
+ * Once done has settled, every encoded frame is acked or in publisher.listUnackedPayloads().
+ */
 export class MediaStreamPublisher {
   /** Its done reports the end of the broadcast, and it keeps the unacked bytes after a failure. */
   readonly publisher: Publisher;
-  /** Like publisher.done, but it also rejects if capture or encoding fails. What was encoded is still delivered then. */
+  /** Like publisher.done, but it also rejects if a track has failed. What was encoded is still delivered then. */
   readonly done: Promise<number>;
 
   private readonly writer: FrameWriter;
-  /** Mediabunny captures tracks in every browser, on one clock. Its output gets no sample. */
-  private readonly capture = new Output({ format: new Mp4OutputFormat({ fastStart: false }), target: new NullTarget() });
-  private readonly sources: (MediaStreamVideoTrackSource | MediaStreamAudioTrackSource)[] = [];
-  private readonly interleaver = new Interleaver((frame) => this.writeFrame("videoFrameCount", () => this.writer.writeVideo(frame)));
+  private readonly tracks: Track[] = [];
+  private readonly interleaver = new Interleaver(
+    (frame) => this.writeFrame("videoFrameCount", () => this.writer.writeVideo(frame)),
+    () => this.audio?.getDelayMicroseconds() ?? 0,
+  );
+  /** The time of the first sample of either track. */
+  private originMs?: number;
   private video?: VideoEncoding;
   private audio?: AudioEncoding;
   private readonly frameCounts = { videoFrameCount: 0, audioFrameCount: 0 };
   private pauseStartMs?: number;
   private pausedMs = 0;
-  private captureError?: Error;
+  private trackError?: Error;
   private readonly starting: Promise<void>;
   private finishing?: Promise<void>;
   private readonly listeners = new AbortController();
@@ -88,10 +105,17 @@ export class MediaStreamPublisher {
     videoTrack?: MediaStreamVideoTrack,
     audioTrack?: MediaStreamAudioTrack,
   ) {
-    this.publisher = new Publisher(options);
-    this.writer = new FrameWriter(this.publisher, { video: videoTrack && "h264", audio: audioTrack && "aac" });
+    const publisher = (this.publisher = new Publisher(options));
+    // An encoder cannot take a frame back, so neither a full buffer nor a failure refuses one. Both stop the capture instead.
+    const chunkWriter: ChunkWriter = {
+      checkSpace() {},
+      appendPayload: (payload, chunkOptions) => publisher.appendPayload(payload, chunkOptions),
+      addFlushCallback: (flush) => publisher.addFlushCallback(flush),
+      expectContinuousInput: () => publisher.expectContinuousInput(),
+    };
+    this.writer = new FrameWriter(chunkWriter, { video: videoTrack && "h264", audio: audioTrack && "aac" }, trackTimeoutMs);
     this.starting = this.startCapture(videoTrack, audioTrack);
-    this.done = this.publisher.done.finally(() => this.finishCapture()).then((endOffset) => (this.captureError ? Promise.reject(this.captureError) : endOffset));
+    this.done = publisher.done.finally(() => this.finishCapture()).then((endOffset) => (this.trackError ? Promise.reject(this.trackError) : endOffset));
     this.done.catch(() => {}); // end returns it.
   }
 
@@ -109,63 +133,53 @@ export class MediaStreamPublisher {
       videoBitsPerSecond: this.video?.bitsPerSecond ?? 0,
       skippedFrameCount: this.video?.skippedFrameCount ?? 0,
       isPaused: this.pauseStartMs !== undefined,
-      pausedMs: this.pausedMs + (this.pauseStartMs === undefined ? 0 : performance.now() - this.pauseStartMs),
+      pausedMs: this.getPausedMs(),
+      trackError: this.trackError,
     };
+  }
+
+  private getPausedMs(): number {
+    return this.pausedMs + (this.pauseStartMs === undefined ? 0 : performance.now() - this.pauseStartMs);
+  }
+
+  private readClockSeconds(): number {
+    this.originMs ??= performance.now();
+    return (performance.now() - this.originMs - this.getPausedMs()) / 1000;
   }
 
   private async startCapture(videoTrack?: MediaStreamVideoTrack, audioTrack?: MediaStreamAudioTrack): Promise<void> {
     if (videoTrack) this.addVideoTrack(videoTrack);
     if (audioTrack) await this.addAudioTrack(audioTrack);
-    else this.interleaver.recordAudio(Infinity);
-    this.addListeners([videoTrack, audioTrack]);
-    await this.capture.start();
+    addEventListener("online", () => this.publisher.getStatus().isConnected || this.publisher.notifyNetworkChange(), { signal: this.listeners.signal });
+    await Promise.all(this.tracks.map((track) => track.capture.start()));
   }
 
-  private addVideoTrack(track: MediaStreamVideoTrack): void {
-    const { frameRate = 30, displaySurface } = track.getSettings();
-    const video = new VideoEncoding(
-      { frameRate: frameRate || 30, keyframeIntervalSeconds: this.options.keyframeIntervalSeconds ?? 2 },
-      (frame) => this.interleaver.addVideo(frame),
-      (error) => this.handleError(error),
-    );
-    // A screen or a canvas has frames only when it changes, so it is sampled. So is a track that the browser cannot read directly.
-    const isSampled = displaySurface !== undefined || "canvas" in track || !("MediaStreamTrackProcessor" in globalThis);
-    const process = (sample: VideoSample) => {
-      video.encodeSample(sample, this.chooseVideoBitrate());
-      return null;
-    };
-    const config = { codec: "avc", bitrate: 1, sizeChangeBehavior: "contain", transform: { process } } as const;
-    const source = new MediaStreamVideoTrackSource(track, config, { frameRate: isSampled ? frameRate || 30 : null });
-    this.capture.addVideoTrack(source);
-    this.sources.push(source);
+  private addVideoTrack(mediaTrack: MediaStreamVideoTrack): void {
+    const frameRate = mediaTrack.getSettings().frameRate || 30;
+    const handleError = (error: Error) => this.handleTrackError(track, error);
+    const video = new VideoEncoding({ frameRate, keyframeIntervalSeconds: this.options.keyframeIntervalSeconds ?? 2 }, (frame) => this.interleaver.addVideo(frame), handleError);
+    const capture = captureVideo(mediaTrack, frameRate, {
+      readClockSeconds: () => this.readClockSeconds(),
+      handleSample: (sample) => video.encodeSample(sample, this.chooseVideoBitrate()),
+      handleError,
+    });
+    const track: Track = { capture, finishEncoding: () => video.finish() };
+    this.tracks.push(track);
     this.video = video;
   }
 
-  private async addAudioTrack(track: MediaStreamAudioTrack): Promise<void> {
-    const audio = new AudioEncoding(
-      this.getAudioBitrate(),
-      (frame) => {
-        this.writeFrame("audioFrameCount", () => this.writer.writeAudio(frame));
-        this.interleaver.recordAudio(frame.timestampMicroseconds);
-      },
-      (error) => this.handleError(error),
-    );
-    const process = (sample: AudioSample) => {
-      audio.encodeSample(sample);
-      return null;
+  private async addAudioTrack(mediaTrack: MediaStreamAudioTrack): Promise<void> {
+    const handleError = (error: Error) => this.handleTrackError(track, error);
+    const writeFrame = (frame: EncodedAudioFrame) => {
+      this.writeFrame("audioFrameCount", () => this.writer.writeAudio(frame));
+      this.interleaver.recordAudio(frame.timestampMicroseconds);
     };
-    const source = new MediaStreamAudioTrackSource(track, { codec: "aac", bitrate: 1, transform: { process } });
-    this.capture.addAudioTrack(source);
-    this.sources.push(source);
-    await audio.start();
+    const audio = new AudioEncoding(this.getAudioBitrate(), writeFrame, handleError);
+    const capture = captureAudio(mediaTrack, { readClockSeconds: () => this.readClockSeconds(), handleSample: (sample) => audio.encodeSample(sample), handleError });
+    const track: Track = { capture, finishEncoding: () => audio.finish().finally(() => this.interleaver.recordAudio(Infinity)) };
+    this.tracks.push(track);
     this.audio = audio;
-  }
-
-  private addListeners(tracks: (MediaStreamTrack | undefined)[]): void {
-    const { signal } = this.listeners;
-    for (const source of this.sources) source.errorPromise.catch((error) => this.handleError(toError(error)));
-    for (const track of tracks) track?.addEventListener("ended", () => this.handleError(new Error(`the ${track.kind} track has ended`)), { signal });
-    addEventListener("online", () => this.publisher.getStatus().isConnected || this.publisher.notifyNetworkChange(), { signal });
+    await audio.start();
   }
 
   private getAudioBitrate(): number {
@@ -184,11 +198,11 @@ export class MediaStreamPublisher {
       write();
       this.frameCounts[counter]++;
     } catch (error) {
-      return this.handleError(toError(error));
+      this.trackError ??= toError(error); // The encoder has returned an invalid frame.
     }
     const reserveBytes = Math.min(maxReserveBytes, this.publisher.maxBufferBytes / 2);
     if (this.pauseStartMs === undefined && !this.finishing && this.publisher.getStatus().freeBytes < reserveBytes) {
-      this.pauseCapture(reserveBytes).catch((error) => this.handleError(toError(error)));
+      this.pauseCapture(reserveBytes).catch(() => {}); // done has the error.
     }
   }
 
@@ -196,39 +210,34 @@ export class MediaStreamPublisher {
   private async pauseCapture(reserveBytes: number): Promise<void> {
     const startMs = performance.now();
     this.pauseStartMs = startMs;
-    for (const source of this.sources) source.pause();
-    this.options.onPauseChange?.(true);
+    for (const track of this.tracks) track.capture.setPaused(true);
+    queueMicrotask(() => this.options.onPauseChange?.(true)); // An exception in it must not prevent the resumption.
     await this.publisher.waitForSpace((this.publisher.maxBufferBytes + reserveBytes) / 2);
     this.pausedMs += performance.now() - startMs;
     this.pauseStartMs = undefined;
     this.video?.markGap();
-    for (const source of this.sources) source.resume();
+    for (const track of this.tracks) track.capture.setPaused(false);
     this.options.onPauseChange?.(false);
   }
 
-  private handleError(error: Error): void {
-    this.captureError ??= error;
-    this.end().catch(() => {}); // done has the error.
+  private handleTrackError(track: Track, error: Error): void {
+    this.trackError ??= error;
+    void this.stopTrack(track);
+    if (this.tracks.every(({ stopping }) => stopping)) this.end().catch(() => {}); // done has the error.
+  }
+
+  private stopTrack(track: Track): Promise<void> {
+    const recordError = (error: unknown) => void (this.trackError ??= toError(error));
+    track.stopping ??= track.capture.stop().catch(recordError).then(track.finishEncoding).catch(recordError);
+    return track.stopping;
   }
 
   private finishCapture(): Promise<void> {
     const finish = async () => {
       await this.starting.catch(() => {}); // start reports the error.
       this.listeners.abort();
-      const steps = [
-        () => this.capture.cancel(),
-        () => this.video?.finish(),
-        () => this.audio?.finish(),
-        () => this.interleaver.recordAudio(Infinity),
-        () => this.writer.flush(),
-      ];
-      for (const step of steps) {
-        try {
-          await step();
-        } catch (error) {
-          this.captureError ??= toError(error);
-        }
-      }
+      await Promise.all(this.tracks.map((track) => this.stopTrack(track)));
+      this.writer.flush();
     };
     this.finishing ??= finish();
     return this.finishing;

@@ -10,10 +10,28 @@ const aacStreamType = 0x0f;
 const decodeDelayTicks = 63_000;
 const tickModulus = 2 ** 33;
 
+/** The types of NAL units are those of Table 7-1 in each standard. */
 const videoFormats = {
-  h264: { streamType: 0x1b, delimiter: [0, 0, 0, 1, 0x09, 0xf0], isDelimiter: (header: number) => (header & 0x1f) === 9 },
-  h265: { streamType: 0x24, delimiter: [0, 0, 0, 1, 0x46, 0x01, 0x50], isDelimiter: (header: number) => header >> 1 === 35 },
+  h264: { streamType: 0x1b, delimiter: [0, 0, 0, 1, 0x09, 0xf0], getType: (header: number) => header & 0x1f, delimiterType: 9, spsType: 7, maxSliceType: 5, idrTypes: [5] },
+  h265: { streamType: 0x24, delimiter: [0, 0, 0, 1, 0x46, 0x01, 0x50], getType: (header: number) => header >> 1, delimiterType: 35, spsType: 33, maxSliceType: 31, idrTypes: [19, 20] },
 };
+
+/** Reads the NAL units of an access unit in Annex B, up to its first slice. */
+export function scanPicture(codec: VideoCodec, data: Uint8Array): { isIdr: boolean; sequenceParameters: string } {
+  const format = videoFormats[codec];
+  const findUnit = (start: number) => {
+    let index = data.indexOf(1, start + 2);
+    while (index >= 0 && (data[index - 1] !== 0 || data[index - 2] !== 0)) index = data.indexOf(1, index + 1);
+    return index < 0 ? data.length : index + 1;
+  };
+  let sequenceParameters = "";
+  for (let start = findUnit(0); start < data.length; start = findUnit(start)) {
+    const type = format.getType(data[start]!);
+    if (type <= format.maxSliceType) return { isIdr: format.idrTypes.includes(type), sequenceParameters };
+    if (type === format.spsType) sequenceParameters = data.subarray(start, findUnit(start)).join().replace(/(,0)+,1$/, "");
+  }
+  return { isIdr: false, sequenceParameters };
+}
 
 /** Returns the first byte of the first NAL unit, or undefined if data is not in Annex B. */
 export function findFirstUnitHeader(data: Uint8Array): number | undefined {
@@ -23,21 +41,33 @@ export function findFirstUnitHeader(data: Uint8Array): number | undefined {
 
 export class Muxer {
   /** The number of packets with a payload of each PID. */
-  packetCounts = new Map<number, number>();
-  private readonly clockPid: number;
+  private readonly packetCounts = new Map<number, number>();
+  private videoCodec?: VideoCodec;
+  private hasAudio = false;
+  private tableVersion = -1;
+  private haveTablesChanged = false;
 
-  constructor(
-    private readonly videoCodec: VideoCodec | undefined,
-    private readonly hasAudio: boolean,
-  ) {
-    this.clockPid = videoCodec ? videoPid : audioPid;
+  get hasVideo(): boolean {
+    return this.videoCodec !== undefined;
+  }
+
+  private get clockPid(): number {
+    return this.videoCodec ? videoPid : audioPid;
+  }
+
+  /** Adds a track to the tables. Players wait for every listed track, so it must have a frame. */
+  listTrack(codec: VideoCodec | "aac"): void {
+    if (codec === "aac" ? this.hasAudio : this.videoCodec) return;
+    if (codec === "aac") this.hasAudio = true;
+    else this.videoCodec = codec;
+    this.haveTablesChanged = true;
   }
 
   /** data is one access unit in Annex B. The tables precede a keyframe. */
   encodeVideo(data: Uint8Array, presentationMicroseconds: number, decodeMicroseconds: number, isKeyframe: boolean): Uint8Array {
     const format = videoFormats[this.videoCodec!];
     const times = [...encodeTimestamp(3, presentationMicroseconds), ...encodeTimestamp(1, decodeMicroseconds)];
-    const delimiter = format.isDelimiter(findFirstUnitHeader(data)!) ? [] : format.delimiter;
+    const delimiter = format.getType(findFirstUnitHeader(data)!) === format.delimiterType ? [] : format.delimiter;
     return this.encodeUnit(videoPid, [0, 0, 1, 0xe0, 0, 0, 0x80, 0xc0, times.length, ...times, ...delimiter], data, decodeMicroseconds, isKeyframe);
   }
 
@@ -50,17 +80,19 @@ export class Muxer {
   private encodeUnit(pid: number, header: number[], data: Uint8Array, decodeMicroseconds: number, isRandomAccess: boolean): Uint8Array {
     const hasClock = pid === this.clockPid;
     const flags = (isRandomAccess ? 0x40 : 0) | (hasClock ? 0x10 : 0);
-    const tables = isRandomAccess ? this.encodeTables() : [];
+    const tables = isRandomAccess || this.haveTablesChanged ? this.encodeTables() : [];
     return concatenate([...tables, this.packetize(pid, concatenate([header, data]), [flags, ...(hasClock ? encodeClockReference(decodeMicroseconds) : [])])]);
   }
 
   private encodeTables(): Uint8Array[] {
+    if (this.haveTablesChanged) this.tableVersion++;
+    this.haveTablesChanged = false;
     const encodeEntry = (streamType: number, pid: number) => [streamType, ...encodeUint16(0xe000 | pid), 0xf0, 0];
     const videoEntry = this.videoCodec ? encodeEntry(videoFormats[this.videoCodec].streamType, videoPid) : [];
     const audioEntry = this.hasAudio ? encodeEntry(aacStreamType, audioPid) : [];
     return [
-      this.packetize(patPid, encodeSection(0, [0, 1, ...encodeUint16(0xe000 | pmtPid)]), [0]),
-      this.packetize(pmtPid, encodeSection(2, [...encodeUint16(0xe000 | this.clockPid), 0xf0, 0, ...videoEntry, ...audioEntry]), [0]),
+      this.packetize(patPid, encodeSection(0, 0, [0, 1, ...encodeUint16(0xe000 | pmtPid)]), [0]),
+      this.packetize(pmtPid, encodeSection(2, this.tableVersion, [...encodeUint16(0xe000 | this.clockPid), 0xf0, 0, ...videoEntry, ...audioEntry]), [0]),
     ];
   }
 
@@ -99,9 +131,9 @@ function encodeUint16(value: number): number[] {
   return [(value >> 8) & 0xff, value & 0xff];
 }
 
-/** Returns the pointer field and a section of version 0, whose table ID extension is 1. */
-function encodeSection(tableId: number, body: number[]): Uint8Array {
-  const section = [tableId, ...encodeUint16(0xb000 | (5 + body.length + 4)), 0, 1, 0xc1, 0, 0, ...body];
+/** Returns the pointer field and a section whose table ID extension is 1. */
+function encodeSection(tableId: number, version: number, body: number[]): Uint8Array {
+  const section = [tableId, ...encodeUint16(0xb000 | (5 + body.length + 4)), 0, 1, 0xc1 | (version << 1), 0, 0, ...body];
   let crc = -1;
   for (const byte of section) {
     crc ^= byte << 24;

@@ -1,7 +1,8 @@
 // The frames of docs/protocol.md that a publisher with one connection needs.
 
 export const subprotocol = "baton.v2";
-export const maxPayloadBytes = 4 << 20;
+/** A lost connection repeats a whole chunk, so it is short: 2 s at 250 kbit/s. It is a multiple of an MPEG-TS packet. */
+export const maxPayloadBytes = 348 * 188;
 export const chunkHeaderBytes = 41;
 
 export enum FrameType {
@@ -33,6 +34,7 @@ const defaultFields = {
   code: "",
   message: "",
   retryable: false,
+  retry_after_ms: 0,
   alternatives: [] as string[] | null,
   standby: "",
   stalled: false,
@@ -65,6 +67,8 @@ export interface ChunkOptions {
   isKeyframe?: boolean;
   /** The timeline or the codec changes here. */
   isDiscontinuity?: boolean;
+  /** The chunk starts an HLS segment, although no decoder can start here. */
+  isSplit?: boolean;
 }
 
 /** Copies payload into a Chunk frame, which addressChunk completes before each transmission. */
@@ -76,7 +80,7 @@ export function encodeChunk(payload: Uint8Array, writeClockMs: number, options: 
   view.setBigInt64(17, BigInt(Math.round(options.timestampMicroseconds ?? 0)) * 1000n);
   view.setUint32(25, payload.length);
   view.setUint32(29, computeCrc32c(payload));
-  view.setUint32(37, (options.isKeyframe ? 1 : 0) | (options.isDiscontinuity ? 2 : 0));
+  view.setUint32(37, (options.isKeyframe ? 1 : 0) | (options.isDiscontinuity ? 2 : 0) | (options.isSplit ? 4 : 0));
   frame.set(payload, chunkHeaderBytes);
   return frame;
 }

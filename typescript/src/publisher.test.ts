@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { EventEmitter, on, once } from "node:events";
+import { createServer as createHttpServer } from "node:http";
 import { type AddressInfo, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import { type WebSocket, WebSocketServer } from "ws";
-import { Publisher, type PublisherOptions } from "./index.js";
+import { FrameWriter, Publisher, type PublisherOptions } from "./index.js";
 import { encodeFrame, FrameType } from "./protocol.js";
 
 /** The node's side of a connection. It sends heartbeats until isSilent is set. */
@@ -135,6 +136,7 @@ test("a new session follows one redirect, and starts again if it is replaced bef
   const [first, second] = [await startNode(context), await startNode(context)];
   const publisher = new Publisher({ servers: [first.url], stream: "news", token: "token" });
   context.after(() => publisher.close());
+  publisher.write(Uint8Array.of(1));
   let peer = await first.accept();
   assert.deepEqual(await peer.receiveBody(FrameType.Hello), { accepts_redirect: true });
   peer.send(FrameType.Session, { redirect_to: second.url });
@@ -152,6 +154,7 @@ test("a new session stays if the target of its redirect refuses or ignores the d
     const publisher = new Publisher({ servers: [first.url], stream: "news", token: "token" });
     context.after(() => publisher.close());
     context.after(() => target.close());
+    publisher.write(Uint8Array.of(1));
     const peer = await first.accept();
     await peer.receiveFrame(FrameType.Hello);
     peer.send(FrameType.Session, { redirect_to: `http://127.0.0.1:${(target.address() as AddressInfo).port}` });
@@ -196,6 +199,77 @@ test("it sends a changed token, and retries an expired one", options, async (con
   assert.deepEqual(await owner.receiveBody(FrameType.Authorize), { token: "new" });
   owner.send(FrameType.Refuse, { code: "token_expired" });
   await expectResumption(await first.accept());
+});
+
+test("without a byte it requests no takeover and ends nothing", options, async (context) => {
+  const node = await startNode(context);
+  for (const hasLateInput of [false, true]) {
+    const publisher = new Publisher({ servers: [node.url], stream: "news", token: "token" });
+    context.after(() => publisher.close());
+    const peer = await node.accept();
+    await peer.receiveFrame(FrameType.Hello);
+    peer.socket.on("message", (data: Buffer) => assert.equal(data[0], FrameType.Heartbeat));
+    peer.send(FrameType.Session, { resume_token: "T0" });
+    await once(peer.socket, "close");
+    if (hasLateInput) {
+      publisher.write(Uint8Array.of(1));
+      assert.equal(await (await (await node.accept()).startSession(100)).receiveChunkOffset(), 100);
+    } else {
+      assert.equal(await publisher.end(), 0);
+    }
+  }
+});
+
+test("it retries every error reply of a gateway", options, async (context) => {
+  const statuses = [401, 403, 404, 502];
+  const gateway = createHttpServer((_, response) => response.writeHead(statuses.shift() ?? 502).end('{"code":"invalid_token"}')).listen(0, "127.0.0.1");
+  context.after(() => gateway.close());
+  await once(gateway, "listening");
+  const publisher = new Publisher({ servers: [`http://127.0.0.1:${(gateway.address() as AddressInfo).port}`], stream: "news", token: "token" });
+  context.after(() => publisher.close());
+  while (statuses.length > 0) await once(gateway, "request");
+  await once(gateway, "request");
+  publisher.write(Uint8Array.of(1));
+});
+
+test("a Report precedes the backlog, whose chunks are short", options, async (context) => {
+  const node = await startNode(context);
+  const publisher = new Publisher({ servers: [node.url], stream: "news", token: "token" });
+  context.after(() => publisher.close());
+  publisher.write(new Uint8Array(1 << 20));
+  const peer = await (await node.accept()).startSession(0);
+  await peer.receiveFrame(FrameType.Report);
+  const chunk = await peer.receiveFrame(FrameType.Chunk);
+  assert.equal(chunk.readBigUInt64BE(1), 0n);
+  assert(chunk.length <= 64 << 10);
+});
+
+test("writes drive a failover while timers are throttled", options, async (context) => {
+  const startInterval = setInterval;
+  const throttle = context.mock.method(globalThis, "setInterval", (callback: () => void, delayMs: number) => startInterval(callback, delayMs === 100 ? delayMs : 60_000));
+  const { first, publisher, owner } = await startSession(context);
+  throttle.mock.restore();
+  const timer = setInterval(() => publisher.write(Uint8Array.of(4)), 30);
+  context.after(() => clearInterval(timer));
+  owner.isSilent = true;
+  await expectResumption(await first.accept());
+  clearInterval(timer);
+});
+
+test("a step of the calendar does not age the backlog", options, async (context) => {
+  const { publisher } = await startSession(context);
+  const readCalendarMs = Date.now;
+  context.mock.method(Date, "now", () => readCalendarMs() + 3_600_000);
+  assert(publisher.getStatus().backlogMs < 3_600_000);
+});
+
+test("a failure hands over the frames that wait for the other track", options, async (context) => {
+  const node = await startNode(context);
+  const publisher = new Publisher({ servers: [node.url], stream: "news", token: "token" });
+  new FrameWriter(publisher, { video: "h264", audio: "aac" }, options.timeout).writeVideo({ data: Uint8Array.of(0, 0, 1, 0x65), timestampMicroseconds: 0, isKeyframe: true });
+  (await node.accept()).send(FrameType.Refuse, { code: "invalid_token" });
+  await assert.rejects(publisher.done, { code: "invalid_token" });
+  assert.equal(publisher.listUnackedPayloads().length, 1);
 });
 
 test("invalid options are refused", () => {

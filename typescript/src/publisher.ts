@@ -1,6 +1,7 @@
 // Rule numbers refer to "Resuming" in docs/protocol.md.
 
 import { Backlog } from "./backlog.js";
+import { BacklogStore } from "./backlog_store.js";
 import { BitrateAdvisor } from "./bitrate.js";
 import { readClockMs } from "./clock.js";
 import type { Connection } from "./connection.js";
@@ -15,6 +16,7 @@ const windowBytes = 2 << 20;
 const windowChunkCount = 1000;
 const tickMs = 50;
 const reportIntervalMs = 1000;
+const saveIntervalMs = 250;
 const inputTimeoutMs = 6000;
 
 export interface PublisherOptions {
@@ -48,7 +50,7 @@ export interface PublisherStatus {
 }
 
 /**
- * Appends one session to a stream, and replaces the stream's current publisher. It keeps every chunk
+ * Appends one session to a stream, and replaces the stream's current publisher at its first byte. It keeps every chunk
  * until it is acked, and after a lost connection continues on any node at the exact byte.
  */
 export class Publisher {
@@ -59,8 +61,12 @@ export class Publisher {
   private readonly backlog = new Backlog();
   private readonly advisor = new BitrateAdvisor();
   private readonly router: Router;
-  private readonly timers: ReturnType<typeof setInterval>[] = [];
-  private tokenTimer?: ReturnType<typeof setTimeout>;
+  private readonly store: BacklogStore;
+  private readonly timer: ReturnType<typeof setInterval>;
+  private reportMs = performance.now();
+  private saveMs = performance.now();
+  private isRefreshingToken = false;
+  private readonly flushCallbacks: (() => void)[] = [];
   private settle!: (result: number | Error) => void;
   private stopError?: Error;
   private lastError?: Error;
@@ -74,6 +80,8 @@ export class Publisher {
   private refusalCount = 0;
   private wasRedirected = false;
   private isEnding = false;
+  /** Set from a node's acceptance of the token until the first byte. There is no connection meanwhile. */
+  private isAwaitingInput = false;
   /** The time of the last ack, if a pause of the input means that its source has stopped. */
   private activeClockMs?: number;
 
@@ -89,17 +97,24 @@ export class Publisher {
     if (!(this.maxBufferBytes > 0)) throw new RangeError(`maxBufferBytes=${this.maxBufferBytes}, expected a positive number`);
     this.router = new Router(parseServers(options.servers), options.stream, {
       handleOwner: (connection) => this.sendHello(connection),
-      handleFrame: (frame) => this.handleFrame(frame),
+      handleFrame: (frame) => {
+        this.handleFrame(frame);
+        this.runPeriodicTasks();
+      },
       handleFailure: (error) => this.recordFailure(error),
     });
     this.done = new Promise((resolve, reject) => {
       this.settle = (result) => (typeof result === "number" ? resolve(result) : reject(result));
     });
     this.done.catch(() => {}); // write and end report the error too.
-    // A late timer counts as one tick, so that a stall of this thread is not taken for the node's silence.
-    this.timers.push(setInterval(() => this.router.advance(tickMs), tickMs));
-    this.timers.push(setInterval(() => this.sendReport(), reportIntervalMs));
+    this.store = new BacklogStore(options.stream, this.backlog);
+    this.timer = setInterval(() => this.runTimers(), tickMs);
     void this.refreshToken();
+  }
+
+  /** The id of this publisher's SavedBacklog. */
+  get backlogId(): string {
+    return this.store.id;
   }
 
   /**
@@ -107,16 +122,41 @@ export class Publisher {
    * buffer_full and takes none of it; waitForSpace avoids that.
    */
   write(payload: Uint8Array, options: ChunkOptions = {}): void {
-    this.checkWritable();
-    if (payload.length > this.countFreeBytes()) {
-      throw new BatonError("buffer_full", `${payload.length} bytes do not fit: unackedBytes=${this.backlog.byteCount}, maxBufferBytes=${this.maxBufferBytes}`);
+    this.checkSpace(payload.length);
+    this.appendPayload(payload, options);
+  }
+
+  /** Throws what a write of byteCount bytes would. */
+  checkSpace(byteCount: number): void {
+    if (this.stopError) throw this.stopError;
+    if (this.isEnding) throw new BatonError("closed", "write was called after end");
+    if (byteCount > this.countFreeBytes()) {
+      throw new BatonError("buffer_full", `${byteCount} bytes do not fit: unackedBytes=${this.backlog.byteCount}, maxBufferBytes=${this.maxBufferBytes}`);
     }
+  }
+
+  /**
+   * Is write without checkSpace, for input that cannot be refused any more, such as the frames inside an encoder.
+   * After a failure, listUnackedPayloads returns it. It must not follow end.
+   */
+  appendPayload(payload: Uint8Array, options: ChunkOptions): void {
     const nowMs = readClockMs();
     for (let start = 0; start < payload.length; start += maxPayloadBytes) {
       const chunkOptions = start === 0 ? options : { timestampMicroseconds: options.timestampMicroseconds };
       this.backlog.appendChunk(encodeChunk(payload.subarray(start, start + maxPayloadBytes), nowMs, chunkOptions), nowMs);
     }
+    if (this.stopError) return void this.store.save();
+    if (this.isAwaitingInput && payload.length > 0) {
+      this.isAwaitingInput = false;
+      this.router.reconnect();
+    }
     this.sendChunks();
+    this.runTimers();
+  }
+
+  /** Registers a writer that holds input. flush runs before the publisher ends or stops. */
+  addFlushCallback(flush: () => void): void {
+    this.flushCallbacks.push(flush);
   }
 
   /** Resolves once the buffer can take byteCount bytes. */
@@ -128,9 +168,11 @@ export class Publisher {
     }
   }
 
-  /** Waits until every byte is acked, and ends the stream. It returns the end offset. */
+  /** Waits until every byte is acked, and ends the stream. It returns the end offset. Without a byte it ends nothing, and returns 0. */
   end(): Promise<number> {
+    for (const flush of this.flushCallbacks) flush();
     this.isEnding = true;
+    if (this.isAwaitingInput) this.finish(0);
     this.sendChunks();
     return this.done;
   }
@@ -147,7 +189,7 @@ export class Publisher {
 
   /** Replaces the connections at once. Call it when the device has changed its network. */
   notifyNetworkChange(): void {
-    if (!this.stopError) this.router.reconnect();
+    if (!this.stopError && !this.isAwaitingInput) this.router.reconnect();
   }
 
   /** Says that the input is media. After 6 s without a write, the broadcast is then interrupted until the next. */
@@ -169,13 +211,27 @@ export class Publisher {
     };
   }
 
-  private checkWritable(): void {
-    if (this.stopError) throw this.stopError;
-    if (this.isEnding) throw new BatonError("closed", "write was called after end");
+  private countFreeBytes(): number {
+    return Math.max(0, this.maxBufferBytes - this.backlog.byteCount);
   }
 
-  private countFreeBytes(): number {
-    return this.maxBufferBytes - this.backlog.byteCount;
+  /** A hidden tab gets a timer only once per second or minute, so writes run this too. */
+  private runTimers(): void {
+    this.router.advance();
+    this.runPeriodicTasks();
+  }
+
+  private runPeriodicTasks(): void {
+    const nowMs = performance.now();
+    if (this.stopError) return;
+    if (nowMs - this.reportMs >= reportIntervalMs) {
+      this.sendReport();
+      if (!this.isRefreshingToken) void this.refreshToken();
+    }
+    if (nowMs - this.saveMs >= saveIntervalMs) {
+      this.saveMs = nowMs;
+      void this.store.save();
+    }
   }
 
   private getSending() {
@@ -184,13 +240,14 @@ export class Publisher {
 
   private async refreshToken(): Promise<void> {
     const { token } = this.options;
+    this.isRefreshingToken = true;
     try {
       const value = typeof token === "string" ? token : await token();
       if (!this.stopError) this.router.setToken(value);
     } catch (error) {
       this.recordFailure(toError(error));
     }
-    if (typeof token !== "string" && !this.stopError) this.tokenTimer = setTimeout(() => void this.refreshToken(), reportIntervalMs);
+    this.isRefreshingToken = false;
   }
 
   /** Returns the fields that a Hello and a Report share. */
@@ -210,6 +267,7 @@ export class Publisher {
   }
 
   private sendReport(): void {
+    this.reportMs = performance.now();
     const progress = this.describeProgress();
     const report = { ...progress, backlog_bytes: this.backlog.byteCount, backlog_ms: this.backlog.getAgeMs(progress.clock_ms) };
     if (this.getSending()?.hasResumed) this.router.owner?.sendFrame(FrameType.Report, report);
@@ -252,6 +310,12 @@ export class Publisher {
   /** Rule 3. */
   private handleSession(frame: NodeFrame): void {
     const isNewSession = !this.resumeToken;
+    if (this.backlog.writtenPosition === 0) {
+      // The second Hello would replace the stream's publisher.
+      this.isAwaitingInput = true;
+      this.lastError = undefined;
+      return this.isEnding ? this.finish(0) : this.router.close();
+    }
     if (isNewSession && frame.redirect_to) {
       this.wasRedirected = true;
       return this.router.redirect(frame.redirect_to);
@@ -269,6 +333,7 @@ export class Publisher {
     this.startOffset ??= committed_offset;
     this.lastError = undefined;
     sending.hasResumed = true;
+    this.sendReport(); // The node dates the chunks by it. The clock of the Hello has aged if the uplink has stalled.
     this.applyAck(committed_offset);
     this.options.onResume?.({ node, server: sending.connection.server, offset: committed_offset });
   }
@@ -285,6 +350,7 @@ export class Publisher {
       backlog.releaseChunks(position);
       this.activeClockMs &&= nowMs;
       this.lastError = undefined;
+      this.refusalCount = 0;
       this.router.recordProgress();
       this.wakeWaiters();
     }
@@ -295,11 +361,14 @@ export class Publisher {
   private handleEnded({ end_offset }: NodeFrame): void {
     this.applyAck(end_offset);
     if (!this.isEnding || this.backlog.byteCount > 0) return this.stop(new BatonError("stream_ended", `the stream ended at offset ${end_offset}`));
-    this.settle(end_offset);
-    this.stop(new BatonError("closed", "the stream is ended"));
+    this.finish(end_offset);
   }
 
-  private handleRefuse({ code, message, retryable }: NodeFrame): void {
+  private finish(endOffset: number): void {
+    this.stop(new BatonError("closed", "the stream is ended"), endOffset);
+  }
+
+  private handleRefuse({ code, message, retryable, retry_after_ms, alternatives }: NodeFrame): void {
     const error = new BatonError(code, message);
     const isNewSession = this.startOffset === undefined;
     if (isNewSession && (code === "session_replaced" || code === "stream_ended")) {
@@ -311,7 +380,8 @@ export class Publisher {
     this.refusalCount++;
     const isOverloaded = isNewSession && code === "overloaded" && this.refusalCount >= 2;
     this.recordFailure(error);
-    this.router.leaveOwner(isOverloaded ? Math.min(16_000, 1000 * 2 ** (this.refusalCount - 2)) : 0);
+    const retryAfterMs = alternatives?.length && this.refusalCount < 2 ? 0 : retry_after_ms;
+    this.router.leaveOwner(Math.max(retryAfterMs, isOverloaded ? Math.min(16_000, 1000 * 2 ** (this.refusalCount - 2)) : 0));
   }
 
   private recordFailure(error: Error): void {
@@ -320,13 +390,16 @@ export class Publisher {
     queueMicrotask(() => this.options.onDisconnect?.(error));
   }
 
-  private stop(error: Error): void {
+  /** After an end, done waits for the store, so that a page that is then closed leaves no acked bytes in it. */
+  private stop(error: Error, endOffset?: number): void {
     if (this.stopError) return;
     this.stopError = error;
-    this.timers.forEach(clearInterval);
-    clearTimeout(this.tokenTimer);
+    clearInterval(this.timer);
     this.router.close();
-    this.settle(error);
+    for (const flush of this.flushCallbacks) flush();
+    const saving = this.store.close();
+    if (endOffset === undefined) this.settle(error);
+    else void saving.then(() => this.settle(endOffset));
     this.wakeWaiters();
   }
 

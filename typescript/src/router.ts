@@ -47,6 +47,8 @@ export class Router implements ConnectionHandler {
 
   private readonly dialer: Dialer;
   private token?: string;
+  private advanceMs = performance.now();
+  private isClosed = false;
 
   constructor(
     servers: string[],
@@ -59,7 +61,7 @@ export class Router implements ConnectionHandler {
   /** Nothing is dialed before the first call. */
   setToken(token: string): void {
     this.token = token;
-    this.advance(0);
+    this.advance();
   }
 
   /** Ends the backoff. */
@@ -73,43 +75,49 @@ export class Router implements ConnectionHandler {
     if (!owner) return;
     owner.close();
     this.dialer.avoidServer(owner.server);
+    this.advanceMs = performance.now();
     this.dialer.postpone(delayMs);
     this.setOwner(undefined);
     if (standby?.isOpen) return this.moveTo(standby);
     this.closeStandby();
-    this.advance(0);
+    this.advance();
   }
 
   /** Moves to server if a connection to it opens in time. Otherwise the owner needs another Hello. */
   redirect(server: string): void {
     this.openTarget(server);
+    this.advanceMs = performance.now();
     this.redirectTimerMs = redirectTimeoutMs;
   }
 
   /** Replaces every connection at once. */
   reconnect(): void {
     this.close();
+    this.isClosed = false;
     this.dialer.reset();
-    this.advance(0);
+    this.advance();
   }
 
+  /** Nothing is dialed until reconnect. */
   close(): void {
+    this.isClosed = true;
     this.owner?.close();
     this.setOwner(undefined);
     this.closeStandby();
     this.dialer.closeConnections();
   }
 
-  /** Runs the timers. elapsedMs is the time since the previous call. */
-  advance(elapsedMs: number): void {
+  /** Runs the timers that are due. */
+  advance(): void {
     const { owner, token } = this;
-    if (token === undefined) return;
+    const elapsedMs = performance.now() - this.advanceMs;
+    this.advanceMs += elapsedMs;
+    if (token === undefined || this.isClosed) return;
     if (!owner) {
       const opened = this.dialer.connections.find((connection) => connection.isOpen);
       return opened ? this.moveTo(opened) : this.dialer.advance(elapsedMs);
     }
     owner.authorize(token);
-    owner.silenceMs += elapsedMs;
     this.maintainStandby(elapsedMs, token);
     const silenceMs = owner.silenceMs - (this.advice?.sparse ? sparseSilenceMs : 0);
     const successor = this.chooseSuccessor(owner, silenceMs);
@@ -158,7 +166,7 @@ export class Router implements ConnectionHandler {
     this.closeStandby();
     this.dialer.closeConnections(successor);
     this.setOwner(successor);
-    successor.silenceMs = 0;
+    successor.resetSilence();
     this.handler.handleOwner(successor);
   }
 
@@ -202,7 +210,7 @@ export class Router implements ConnectionHandler {
   handleOpen(connection: Connection): void {
     if (connection === this.standby) return this.sendWatch();
     if (this.isProbing) this.answerSilenceMs ??= this.owner?.silenceMs;
-    this.advance(0);
+    this.advance();
   }
 
   handleFrame(connection: Connection, frame: NodeFrame): void {
@@ -244,7 +252,7 @@ export class Router implements ConnectionHandler {
     if (!this.owner || connection === this.owner) this.handler.handleFailure(error);
     if (connection === this.owner) return this.leaveOwner();
     this.discardConnection(connection);
-    this.advance(0);
+    this.advance();
   }
 
   private discardConnection(connection: Connection): void {

@@ -7,9 +7,25 @@ const maxQueuedFrameCount = 8;
 const minBitrateChange = 0.1;
 const minReconfigureSeconds = 1;
 
-/** Returns Constrained Baseline, which has no B-frames, at the level for pixelCount. */
-function chooseCodec(pixelCount: number): string {
-  return `avc1.42e0${pixelCount <= 1280 * 720 ? "1f" : pixelCount <= 1920 * 1088 ? "2a" : "34"}`;
+/** The limits of H.264's levels 3.1, 4.2 and 5.2 (Table A-1), in macroblocks of 16x16 pixels. */
+const levels = [
+  { code: "1f", maxMacroblocks: 3600, maxMacroblocksPerSecond: 108_000 },
+  { code: "2a", maxMacroblocks: 8704, maxMacroblocksPerSecond: 522_240 },
+  { code: "34", maxMacroblocks: 36_864, maxMacroblocksPerSecond: 2_073_600 },
+];
+/** A larger picture is scaled down to fit, in either orientation. That is within level 5.2. */
+const [maxLongSide, maxShortSide] = [3840, 2160];
+const minSide = 16;
+
+/** Returns an even size that encoders take, and Constrained Baseline, which has no B-frames, at the level for that size. */
+export function chooseFormat(displayWidth: number, displayHeight: number, frameRate: number): { codec: string; width: number; height: number } {
+  const scale = Math.min(1, maxLongSide / Math.max(displayWidth, displayHeight), maxShortSide / Math.min(displayWidth, displayHeight));
+  const scaleSide = (side: number) => Math.max(minSide, Math.round(side * scale) & ~1);
+  const [width, height] = [scaleSide(displayWidth), scaleSide(displayHeight)];
+  const [columnCount, rowCount] = [Math.ceil(width / 16), Math.ceil(height / 16)];
+  const frameMacroblocks = Math.max(columnCount * rowCount, Math.max(columnCount, rowCount) ** 2 / 8); // A.3.1 also limits each side.
+  const level = levels.find((level) => frameMacroblocks <= level.maxMacroblocks && columnCount * rowCount * frameRate <= level.maxMacroblocksPerSecond);
+  return { codec: `avc1.42e0${(level ?? levels.at(-1)!).code}`, width, height };
 }
 
 /** Encodes pictures as H.264 with WebCodecs. Mediabunny's own encoder cannot change its bitrate. */
@@ -50,9 +66,9 @@ export class VideoEncoding {
     }
     const seconds = sample.timestamp;
     if (Math.abs(bitsPerSecond - this.bitsPerSecond) > minBitrateChange * this.bitsPerSecond && seconds - this.configuredSeconds >= minReconfigureSeconds) {
-      const [width, height] = [sample.displayWidth & ~1, sample.displayHeight & ~1]; // H.264 needs even sizes.
-      const codec = chooseCodec(width * height);
-      this.encoder.configure({ codec, width, height, bitrate: bitsPerSecond, framerate: this.options.frameRate, latencyMode: "realtime", avc: { format: "annexb" } });
+      const { frameRate } = this.options;
+      const format = chooseFormat(sample.displayWidth, sample.displayHeight, frameRate);
+      this.encoder.configure({ ...format, bitrate: bitsPerSecond, framerate: frameRate, latencyMode: "realtime", avc: { format: "annexb" } });
       this.bitsPerSecond = bitsPerSecond;
       this.configuredSeconds = seconds;
     }
