@@ -109,3 +109,13 @@ func TestBrowserOffersTheVideoThatItCouldNotDeliver(t *testing.T) {
 		return "", nil
 	}})
 }
+
+func TestBrowserOffersTheVideoOfAClosedPage(t *testing.T) {
+	t.Parallel()
+	startCluster(t).runCameraScenario("closePage", nil)
+}
+
+func TestBrowserKeepsEveryFrameWhileTracksStartChangeAndFail(t *testing.T) {
+	t.Parallel()
+	startCluster(t).runCameraScenario("changeTracks", nil)
+}

@@ -20,7 +20,7 @@ import (
 	"github.com/covey-live/baton/mobile"
 )
 
-// encodedFrame is the Frame of typescript/src/frames.test.main.ts. Data is in Annex B or ADTS.
+// encodedFrame is the InputFrame of typescript/src/input_frame.test.util.ts. Data is in Annex B or ADTS.
 type encodedFrame struct {
 	IsVideo                  bool   `json:"is_video"`
 	IsKeyframe               bool   `json:"is_keyframe"`

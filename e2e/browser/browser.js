@@ -17,9 +17,9 @@ export const token = getEnvironmentVariable("BATON_TOKEN");
 export async function runInBrowser(test, options = {}) {
   const browser = await chromium.launch({ executablePath: getEnvironmentVariable("CHROMIUM"), ...options });
   try {
-    const page = await browser.newPage({ viewport: { width: 1400, height: 600 } });
-    page.setDefaultTimeout(60000);
-    await test(page);
+    const context = await browser.newContext({ viewport: { width: 1400, height: 600 } });
+    context.setDefaultTimeout(60000);
+    await test(await context.newPage());
   } finally {
     await browser.close();
   }

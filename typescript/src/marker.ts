@@ -46,7 +46,7 @@ class Timeline {
   /** isSplit is set if the segment has no keyframe at its start, and isAfterPause if a pause of the video is the cause. */
   isSplit = false;
   isAfterPause = false;
-  /** The video since the last chunk with isKeyframe. */
+  /** The frames of the main track since the last chunk with isKeyframe. */
   group = { byteCount: 0, pictureCount: 0, startsWithIdr: false };
   /** Makes the next keyframe a discontinuity. */
   isEnding = false;
@@ -65,17 +65,22 @@ export class Marker {
     if (sequenceParameters && this.sequenceParameters && sequenceParameters !== this.sequenceParameters) this.endTimeline();
     this.sequenceParameters = sequenceParameters || this.sequenceParameters;
     const flags = this.addMainFrame("video", decodeTime, isKeyframe);
-    const { group, time } = this.timeline;
-    group.byteCount += byteCount;
-    if (++group.pictureCount === 1) group.startsWithIdr = isIdr;
-    return { ...flags, timestampMicroseconds: time };
+    this.extendGroup(isIdr, byteCount);
+    return { ...flags, timestampMicroseconds: this.timeline.time };
   }
 
   /** data is an ADTS frame. Audio is the main track until the program has video. */
   markAudio(decodeTime: number, data: Uint8Array, hasVideo: boolean): ChunkOptions {
     const formatFlags = this.setAudioFormat(((data[2]! & ~0x02) << 8) | (data[3]! & 0xc0));
     const flags = hasVideo ? this.addAudioFrame(decodeTime) : this.addMainFrame("audio", decodeTime, true);
+    if (!hasVideo) this.extendGroup(false, data.length);
     return { ...formatFlags, ...flags, timestampMicroseconds: this.timeline.time };
+  }
+
+  private extendGroup(isIdr: boolean, byteCount: number): void {
+    const { group } = this.timeline;
+    group.byteCount += byteCount;
+    if (++group.pictureCount === 1) group.startsWithIdr = isIdr;
   }
 
   /** The high 6 bits of format are the profile and the sample rate, whose change cannot wait for a keyframe. */
