@@ -134,6 +134,7 @@ function asksBeforeClosing(page) {
  * @param {Record<string, string>} fields
  */
 async function loadPage(page, fields = {}) {
+  await page.unrouteAll();
   await page.goto("about:blank");
   await page.goto(`${pageURL}index.html#${new URLSearchParams({ servers, stream: "news", token, ...fields })}`);
 }
@@ -144,6 +145,7 @@ async function loadPage(page, fields = {}) {
  */
 async function goLive(page, fields = {}) {
   await loadPage(page, fields);
+  await page.route(`${pageURL}*`, (route) => route.abort()); // A start must need no download.
   await page.getByRole("button", { name: "Go live" }).click();
 }
 
@@ -194,6 +196,8 @@ const scenarios = {
     await waitUntilLive(page, 40);
     uplink.disconnect();
     await waitForText(page, "#problem", /the camera is paused\. [3-9] s were not recorded/);
+    // A browser delays each WebSocket after a failed one, so a repeated dial waits for a probe.
+    await page.waitForRequest(/healthz$/);
     uplink.reconnect();
     await waitUntilLive(page, 60);
     await endBroadcast(page);

@@ -10,7 +10,8 @@ export async function startUplink() {
   /** @type {Set<import("node:stream").Duplex>} */
   const sockets = new Set();
   let isDown = false;
-  const server = createServer((_, response) => response.writeHead(502).end());
+  // A probe needs only some reply.
+  const server = createServer((_, response) => isDown || response.writeHead(502).end());
   server.on("connect", (request, client) => {
     const { hostname, port } = new URL(`http://${request.url}`);
     sockets.add(client.on("error", () => {}));

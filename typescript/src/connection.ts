@@ -19,7 +19,7 @@ const Socket = isBrowser ? WebSocket : (NodeWebSocket as unknown as typeof WebSo
 const probedServers = new Set<string>();
 const failedServers = new Set<string>();
 
-async function probeServer(server: string, signal: AbortSignal): Promise<void> {
+async function probeServer(server: string, signal?: AbortSignal): Promise<void> {
   await fetch(`${server}/healthz`, { mode: "no-cors", cache: "no-store", credentials: "omit", signal });
   probedServers.add(server);
 }
@@ -66,7 +66,7 @@ export class Connection {
       this.isOpen = true;
       this.resetSilence();
       failedServers.delete(server);
-      if (isBrowser && !probedServers.has(server)) probeServer(server, this.probing.signal).catch(() => {}); // Then no dial waits for a probe.
+      if (isBrowser && !probedServers.has(server)) probeServer(server).catch(() => {}); // Then no dial waits for a probe.
       handler.handleOpen(this);
     };
     this.socket.onmessage = ({ data }: MessageEvent<ArrayBuffer>) => {
