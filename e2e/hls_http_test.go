@@ -68,7 +68,7 @@ func TestProxyCachesNoAuthorizedReply(t *testing.T) {
 		requireReply(file, "", "401 ")
 	}
 	requireReply(segment, cluster.Token, "200 MISS")
-	requireReply(segment, "", "200 MISS")
+	requireReply(segment, "", "200 MISS") // This and the next are the replies after the redirect.
 	requireReply(segment, "", "200 HIT")
 }
 

@@ -26,6 +26,11 @@ var (
 	sequencePattern    = regexp.MustCompile(`MEDIA-SEQUENCE:(\d+)`)
 )
 
+// omitPartQueries removes what a node renews every 10 s.
+func omitPartQueries(playlist string) string {
+	return regexp.MustCompile(`(part-[^?]+)\?[^"]+`).ReplaceAllString(playlist, "$1")
+}
+
 // getLiveFile requests a file below hls/ of stream "news", without an Authorization header.
 func (c testCluster) getLiveFile(node *localcluster.Node, file string, expectedStatus int) (body string, header http.Header) {
 	c.t.Helper()
@@ -69,7 +74,7 @@ func TestLivePlaylistBlocksAndHasTheSameFilesOnEveryNode(t *testing.T) {
 	hintURL, reloadQuery := parsePreloadHint(playlist)
 	require.NotEmpty(t, hintURL, playlist)
 	unchanged, header := cluster.getLiveFile(early, livePath+reloadQuery, http.StatusOK)
-	require.Equal(t, []string{playlist, "no-cache"}, []string{unchanged, header.Get("Cache-Control")})
+	require.Equal(t, []string{omitPartQueries(playlist), "no-cache"}, []string{omitPartQueries(unchanged), header.Get("Cache-Control")})
 	hinted := make(chan string, 1)
 	go func() {
 		defer close(hinted)
@@ -78,18 +83,19 @@ func TestLivePlaylistBlocksAndHasTheSameFilesOnEveryNode(t *testing.T) {
 	}()
 	writeSeconds(1)
 	playlist, header = cluster.getLiveFile(early, livePath+reloadQuery, http.StatusOK)
-	require.Contains(t, playlist, ",URI=\""+hintURL)
-	require.NotContains(t, playlist, "TYPE=PART,URI=\""+hintURL)
+	require.Contains(t, playlist, ",URI=\""+omitPartQueries(hintURL))
+	require.NotContains(t, playlist, "TYPE=PART,URI=\""+omitPartQueries(hintURL))
+	hintURL = regexp.MustCompile(regexp.QuoteMeta(omitPartQueries(hintURL)) + `[^"]+`).FindString(playlist)
 	require.Equal(t, "max-age=1", header.Get("Cache-Control"))
 	part, header := cluster.getLiveFile(early, hintURL, http.StatusOK)
 	require.Equal(t, part, <-hinted)
 	require.Contains(t, header.Get("Cache-Control"), "immutable")
 
 	writeSeconds(20)
-	playlist, _ = cluster.getLiveFile(late, livePath, http.StatusOK)
 	waitUntil(t, "both nodes end with the same parts", func() bool {
+		playlist, _ = cluster.getLiveFile(late, livePath, http.StatusOK)
 		other, _ := cluster.getLiveFile(early, livePath, http.StatusOK)
-		return other == playlist
+		return omitPartQueries(other) == omitPartQueries(playlist)
 	})
 	hintURL, _ = parsePreloadHint(playlist)
 	var recording string

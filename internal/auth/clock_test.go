@@ -41,6 +41,7 @@ func TestCredentialsAreRefusedWithoutAConfirmedTime(t *testing.T) {
 	require.NoError(t, err)
 	query, err := url.ParseQuery(keyring.SignSegmentPath(keyring.GetActiveKeyID(), "news/0-1.ts", expiresAt))
 	require.NoError(t, err)
+	viewerQuery := parseQuery(t, keyring.SignViewer(Claims{ID: "id", ExpiresAt: expiresAt, KeyID: keyring.GetActiveKeyID()}, "news"))
 	getError := func(_ any, err error) error { return err }
 	checkCredentials := func() map[string]error {
 		return map[string]error{
@@ -51,7 +52,8 @@ func TestCredentialsAreRefusedWithoutAConfirmedTime(t *testing.T) {
 			"status":      getError(keyring.Authorize(token, AllStreams, ActionRead)),
 			"publisher":   getError(keyring.AuthorizePublisher(token, "news")),
 			"stream key":  getError(keyring.AuthorizePublisher(keyring.SignStreamKey("news", 1), "news")),
-			"segment URL": getError(keyring.VerifySegmentPath("news/0-1.ts", query)),
+			"segment URL": getError(keyring.VerifySegmentPath("news/0-1.ts", query, keyring.GetTime())),
+			"viewer URL":  getError(keyring.VerifyViewer("news", viewerQuery, keyring.GetTime())),
 		}
 	}
 	keyring.SetClockStatus(clockErr, false)

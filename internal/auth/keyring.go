@@ -102,6 +102,15 @@ func (k *Keyring) CheckFreshness() error {
 	return k.checkClock()
 }
 
+// LimitToFreshness returns expiresAt, or the earlier time at which the revocations may become incomplete. A node that
+// is cut off thus grants no access beyond the time for which it accepts a revoked token. now is a result of GetTime.
+func (k *Keyring) LimitToFreshness(expiresAt, now time.Time) time.Time {
+	if staleAt := k.staleAt.Load(); staleAt != nil && time.Until(*staleAt) < expiresAt.Sub(now) {
+		return now.Add(time.Until(*staleAt))
+	}
+	return expiresAt
+}
+
 func newStalenessError() error {
 	return protocol.Errorf(protocol.CodeNoQuorum, "the node has not read the revocation list from a quorum since it started or was cut off")
 }

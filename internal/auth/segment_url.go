@@ -2,49 +2,125 @@ package auth
 
 import (
 	"cmp"
-	"encoding/base64"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
 
-// The purposes differ, so that removing the expiry from a URL does not yield a permanent one.
+// A media file has two URLs. A playlist lists the viewer URL, whose query has SignViewer and SignListing, and which is
+// valid as long as the viewer's token. It leads to the shared URL, whose query is SignSegmentPath, and which a CDN caches.
 const (
 	segmentPurpose = "hls-segment-v2"
-	// Earlier releases issued URLs without an expiry, which are valid as long as their signing key.
-	permanentSegmentPurpose = "hls-segment"
+	viewerPurpose  = "hls-viewer-v1"
+	listingPurpose = "hls-listing-v1"
+
+	// ViewerParameter distinguishes a viewer URL. Its value is a signature, and then each token ID with its length in one byte.
+	ViewerParameter = "viewer"
 )
 
-var permanentExpiry = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// SignSegmentPath returns the query that gives access to one media segment until expiresAt. keyID is that
-// of the viewer's token, so that the activation of another key changes no URL. The active key signs if
-// keyID is empty, or was removed during the request.
+// SignSegmentPath returns the query that gives anyone access to one media segment until expiresAt.
 func (k *Keyring) SignSegmentPath(keyID, path string, expiresAt time.Time) (query string) {
-	keys, seconds := k.keys.Load(), strconv.FormatInt(expiresAt.Unix(), 10)
-	secret := cmp.Or(keys.Secrets[keyID], keys.BackendSecrets[keyID], keys.Secrets[keys.Active])
-	return "expires=" + seconds + "&signature=" + base64.RawURLEncoding.EncodeToString(computeSignature(secret, segmentPurpose, []byte(seconds+"/"+path)))
+	seconds := strconv.FormatInt(expiresAt.Unix(), 10)
+	return "expires=" + seconds + "&signature=" + strictBase64.EncodeToString(k.signURL(keyID, segmentPurpose, seconds+"/"+path))
 }
 
-// VerifySegmentPath returns the expiresAt that SignSegmentPath was given, which may have passed. It accepts
-// a backend key, whose holder can also sign a token that reads the stream.
-func (k *Keyring) VerifySegmentPath(path string, query url.Values) (expiresAt time.Time, err error) {
+// VerifySegmentPath checks a query of SignSegmentPath at now, and returns its expiry.
+func (k *Keyring) VerifySegmentPath(path string, query url.Values, now time.Time) (expiresAt time.Time, err error) {
 	err = k.checkClock()
-	if err != nil { // The caller could not tell whether the URL has expired.
+	if err != nil {
 		return time.Time{}, err
 	}
-	seconds, _ := strconv.ParseInt(query.Get("expires"), 10, 64) // A malformed number matches no signature.
-	signed, keys := []byte(strconv.FormatInt(seconds, 10)+"/"+path), k.keys.Load()
-	signature, err := base64.RawURLEncoding.DecodeString(query.Get("signature"))
-	if err == nil && !query.Has("expires") && k.VerifyValue(permanentSegmentPurpose, []byte(path), signature) {
-		return permanentExpiry, nil
+	seconds := parseURLInteger(query, "expires")
+	err = k.verifyFileSignature(segmentPurpose, seconds, path, query)
+	expiresAt = time.Unix(seconds, 0)
+	if err == nil && !now.Before(expiresAt) {
+		err = protocol.Errorf(protocol.CodeForbidden, "the segment's URL expired at %s: load the playlist again", expiresAt.UTC().Format(time.RFC3339))
 	}
-	for _, secrets := range []map[string]string{keys.Secrets, keys.BackendSecrets} {
-		if _, found := findSigner(secrets, segmentPurpose, signed, signature); found && err == nil {
-			return time.Unix(seconds, 0), nil
+	return expiresAt, err
+}
+
+// SignListing returns the query that proves that a playlist has listed path with phase. It gives no access by itself.
+func (k *Keyring) SignListing(keyID, path string, phase int) (query string) {
+	number := strconv.Itoa(phase)
+	return "phase=" + number + "&signature=" + strictBase64.EncodeToString(k.signURL(keyID, listingPurpose, number+"/"+path))
+}
+
+// VerifyListing checks a query of SignListing, and returns its phase.
+func (k *Keyring) VerifyListing(path string, query url.Values) (phase int, err error) {
+	number := parseURLInteger(query, "phase")
+	return int(number), k.verifyFileSignature(listingPurpose, number, path, query)
+}
+
+// SignViewer returns the query that stands for the token of claims in the file URLs of stream, and nowhere else.
+func (k *Keyring) SignViewer(claims Claims, stream string) (query string) {
+	var ids []byte
+	for _, id := range append(slices.Clip(claims.ParentIDs), claims.ID) {
+		ids = append(append(ids, byte(len(id))), id...)
+	}
+	seconds := strconv.FormatInt(claims.ExpiresAt.Unix(), 10)
+	signature := k.signURL(claims.KeyID, viewerPurpose, seconds+"/"+stream+"/"+string(ids))
+	return "expires=" + seconds + "&" + ViewerParameter + "=" + strictBase64.EncodeToString(append(signature, ids...))
+}
+
+// VerifyViewer checks a query of SignViewer at now, as Authorize checks its token. It returns the ID of the signing key.
+func (k *Keyring) VerifyViewer(stream string, query url.Values, now time.Time) (keyID string, err error) {
+	err = k.CheckFreshness()
+	if err != nil {
+		return "", err
+	}
+	seconds := parseURLInteger(query, "expires")
+	decoded, err := strictBase64.DecodeString(query.Get(ViewerParameter))
+	signature, ids := decoded[:min(len(decoded), SignatureBytes)], decoded[min(len(decoded), SignatureBytes):]
+	keyID, found := k.findURLSigner(viewerPurpose, strconv.FormatInt(seconds, 10)+"/"+stream+"/"+string(ids), signature)
+	if err != nil || !found {
+		return "", protocol.Errorf(protocol.CodeForbidden, "parameter %s is not valid for stream %q", ViewerParameter, stream)
+	}
+	claims := Claims{ExpiresAt: time.Unix(seconds, 0), KeyID: keyID}
+	if !now.Before(claims.ExpiresAt) {
+		return "", newExpiryError(claims.ExpiresAt)
+	}
+	for len(ids) > 0 {
+		if claims.ID != "" {
+			claims.ParentIDs = append(claims.ParentIDs, claims.ID)
 		}
+		end := min(1+int(ids[0]), len(ids))
+		claims.ID, ids = string(ids[1:end]), ids[end:]
 	}
-	return time.Time{}, protocol.Errorf(protocol.CodeForbidden, "parameter signature is missing or not valid for segment %.220q", path)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return keyID, k.checkRevocation(claims)
+}
+
+// signURL uses the key of the viewer's token, so that the activation of another key changes no URL. If keyID was
+// removed during the request, the signature is valid under no key.
+func (k *Keyring) signURL(keyID, purpose, value string) (signature []byte) {
+	keys := k.keys.Load()
+	return computeSignature(cmp.Or(keys.Secrets[keyID], keys.BackendSecrets[keyID]), purpose, []byte(value))
+}
+
+// findURLSigner accepts a backend key, whose holder can also sign a token that reads the stream.
+func (k *Keyring) findURLSigner(purpose, value string, signature []byte) (keyID string, found bool) {
+	keys := k.keys.Load()
+	keyID, found = findSigner(keys.Secrets, purpose, []byte(value), signature)
+	if found {
+		return keyID, true
+	}
+	return findSigner(keys.BackendSecrets, purpose, []byte(value), signature)
+}
+
+func (k *Keyring) verifyFileSignature(purpose string, number int64, path string, query url.Values) error {
+	signature, err := strictBase64.DecodeString(query.Get("signature"))
+	if _, found := k.findURLSigner(purpose, strconv.FormatInt(number, 10)+"/"+path, signature); err != nil || !found {
+		return protocol.Errorf(protocol.CodeForbidden, "parameter signature is missing or not valid for segment %.220q", path)
+	}
+	return nil
+}
+
+// parseURLInteger needs no error, because a malformed number matches no signature.
+func parseURLInteger(query url.Values, name string) int64 {
+	number, _ := strconv.ParseInt(query.Get(name), 10, 64)
+	return number
 }

@@ -182,7 +182,7 @@ func readLivePlaylist(t *testing.T, chunks []protocol.Chunk, inspect func(*feed.
 		log.wasRead = false // A window that has failed starts again.
 		playlist, err = service.GetPlaylist(t.Context(), "odd", nil)
 		if err == nil {
-			require.Less(t, len(playlist.GetText("", func(string, time.Time) string { return "" })), 1<<20)
+			require.Less(t, len(playlist.GetText("", time.Time{}, func(llhls.File, time.Time) string { return "" })), 1<<20)
 		}
 	})
 	return err

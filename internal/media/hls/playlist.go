@@ -36,8 +36,11 @@ type Selection struct {
 	// The playlist lists only segments within [Start, End). An End of 0 is no limit.
 	Start, End protocol.Offset
 
-	// SetViewer sets these.
-	keyID               string
+	// KeyID names the key that signs the URLs.
+	KeyID string
+
+	// ListSharedURLs sets these.
+	hasSharedURLs       bool
 	replayExpirySeconds int64
 
 	// LimitToBroadcast sets these.
@@ -52,8 +55,6 @@ type Playlist struct {
 	first           Sequence
 	longestDuration time.Duration
 	segmentCount    int
-	// lookbackStart is that of the liveWindow, or 0 in a replay.
-	lookbackStart protocol.Offset
 	// pages hold the text of the segments. All playlists of a stream share the full ones.
 	pages [][]byte
 }
@@ -65,7 +66,7 @@ type pageKey struct {
 	discontinuity uint64
 	// timeHash changes if a date is omitted, or the chunks without a time get an anchor or a seal.
 	timeHash int64
-	// expirySum changes when any URL is renewed.
+	// expirySum changes when any shared URL is renewed.
 	expirySum int64
 	kind      Kind
 }

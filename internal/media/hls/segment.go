@@ -25,8 +25,6 @@ type Segment struct {
 	continuesPictures bool
 	// omitsDate is set if Time overlaps an earlier date of the playlist.
 	omitsDate bool
-	// hasChunkTime reports that the first chunk has a Time, which release 3 never stored.
-	hasChunkTime bool
 }
 
 func (s Segment) getListedTime() int64 {
@@ -66,7 +64,7 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 		var startTime int64
 		completeSegment := func(end protocol.Offset, endTimestamp time.Duration) bool {
 			duration := min(max(endTimestamp-first.Timestamp, minSegmentDuration), maxSegmentDuration)
-			return first.Length == 0 || yield(Segment{first.Offset, end, duration, startTime, sequence, isDiscontinuity(first) && first.Flags&protocol.FlagKeyframe == 0, false, first.Time != 0})
+			return first.Length == 0 || yield(Segment{first.Offset, end, duration, startTime, sequence, isDiscontinuity(first) && first.Flags&protocol.FlagKeyframe == 0, false})
 		}
 		flags := parts[0].flagsBefore
 		for _, part := range parts {

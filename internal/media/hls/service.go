@@ -249,7 +249,7 @@ func (s *Service) addLiveWindow(ctx context.Context, playlist *Playlist, source 
 	if err != nil || len(segments) == 0 {
 		return err
 	}
-	playlist.longestDuration, playlist.lookbackStart = window.longestDuration, segments[window.lookbackIndex].Start
+	playlist.longestDuration = window.longestDuration
 	s.addSegments(playlist, source.selection, listed, formatURL)
 	return nil
 }

@@ -63,9 +63,7 @@ func findWindowTarget(segments []Segment) (target time.Duration, hasLookback boo
 // liveWindow is the suffix of a stream's segments that its live playlist lists.
 type liveWindow struct {
 	startIndex int
-	// lookbackIndex is the first segment that is in the window or within targetLookback. longestDuration
-	// is that of the segments from there.
-	lookbackIndex   int
+	// longestDuration is that of the segments that are in the window or within targetLookback.
 	longestDuration time.Duration
 	// isComplete reports that earlier segments would leave the window unchanged.
 	isComplete bool
@@ -81,7 +79,6 @@ func findLiveWindow(segments []Segment) liveWindow {
 		window.startIndex, window.isComplete = max(window.startIndex, startIndex), window.isComplete && hasLookback && hasStart
 	}
 	lookbackIndex, _ := findSuffix(segments, 0, targetLookback)
-	window.lookbackIndex = min(lookbackIndex, window.startIndex)
-	window.longestDuration = findLongestDuration(segments[window.lookbackIndex:])
+	window.longestDuration = findLongestDuration(segments[min(lookbackIndex, window.startIndex):])
 	return window
 }

@@ -75,7 +75,7 @@ func TestURLHasTheSameBytesWhereverANodeStarts(t *testing.T) {
 			}
 			sharedCount := 0
 			for _, source := range playlists {
-				for _, fileName := range fileNames.FindAllString(string(source.encodeText(func(string, time.Time) string { return "signature" })), -1) {
+				for _, fileName := range fileNames.FindAllString(string(source.encodeText(func(File, time.Time) string { return "signature" })), -1) {
 					file, found := ParseFile(fileName)
 					require.True(t, found, fileName)
 					expected, _ := source.findFile(file)
@@ -96,7 +96,7 @@ func TestURLHasTheSameBytesWhereverANodeStarts(t *testing.T) {
 
 func TestPlaylistMarksANewSessionAndItsFormat(t *testing.T) {
 	segments := packageChunks(t, mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t), mediatest.Samples["video-only"].Encode(t)), hls.Sequence{Media: 7, Discontinuity: 2})
-	text := string((&Playlist{segments: segments, isEnded: true}).encodeText(func(string, time.Time) string { return "signature" }))
+	text := string((&Playlist{segments: segments, isEnded: true}).encodeText(func(File, time.Time) string { return "signature" }))
 	before, after, found := strings.Cut(text, "#EXT-X-DISCONTINUITY\n")
 	require.True(t, found, text)
 	require.Contains(t, before, "#EXT-X-MEDIA-SEQUENCE:7\n#EXT-X-DISCONTINUITY-SEQUENCE:2\n")
@@ -124,7 +124,7 @@ func TestSegmentBeforeADiscontinuityIsListedAsCompleteOnlyWithItsTag(t *testing.
 			}
 			previous = segments
 			if len(segments) >= 4 {
-				text := string((&Playlist{segments: segments}).encodeText(func(string, time.Time) string { return "signature" }))
+				text := string((&Playlist{segments: segments}).encodeText(func(File, time.Time) string { return "signature" }))
 				require.Equal(t, segments[3].isComplete, strings.Contains(text, "#EXT-X-DISCONTINUITY\n"), text)
 			}
 		}

@@ -20,12 +20,17 @@ const (
 type Playlist struct {
 	segments []segment
 	isEnded  bool
-	// texts maps a signerID to a function that returns the text.
+	// texts maps a signerID to its latest signedText.
 	texts sync.Map
 }
 
-// Signer returns the query that authorizes the files with scope. listedAt is the time of their segment, or zero if that is unknown.
-type Signer func(scope string, listedAt time.Time) (query string)
+type signedText struct {
+	signedAt time.Time
+	getText  func() []byte
+}
+
+// Signer returns the query that authorizes the files with the kind and scope of file. listedAt is the time of their segment, or zero if that is unknown.
+type Signer func(file File, listedAt time.Time) (query string)
 
 func computeTargetDuration(segments []segment) time.Duration {
 	target := minTargetDuration
@@ -65,10 +70,16 @@ func (p *Playlist) isJoinable() bool {
 	return float64(len(p.segments[1].parts)) > holdBackParts+1
 }
 
-// GetText returns the text, which the caller must not modify. It calls sign only for the first caller with signerID.
-func (p *Playlist) GetText(signerID string, sign Signer) []byte {
-	getText, _ := p.texts.LoadOrStore(signerID, sync.OnceValue(func() []byte { return p.encodeText(sign) }))
-	return getText.(func() []byte)()
+// GetText returns the text, which the caller must not modify. It calls sign once for each signerID and later signedAt.
+func (p *Playlist) GetText(signerID string, signedAt time.Time, sign Signer) []byte {
+	next := &signedText{signedAt, sync.OnceValue(func() []byte { return p.encodeText(sign) })}
+	for {
+		stored, _ := p.texts.LoadOrStore(signerID, next)
+		if latest := stored.(*signedText); !latest.signedAt.Before(signedAt) {
+			return latest.getText()
+		}
+		p.texts.CompareAndSwap(signerID, stored, next)
+	}
 }
 
 // encodeText lists the parts of the last three target durations.
@@ -90,22 +101,23 @@ func (p *Playlist) encodeText(sign Signer) []byte {
 		if listed.mark.Time != 0 {
 			listedAt = time.UnixMilli(listed.mark.Time)
 		}
-		query := sign(listed.describeFile(SegmentFile, 0).GetScope(), listedAt)
+		partQuery := sign(listed.describeFile(PartFile, 0), listedAt)
 		// A tag applies to the next segment, which a player knows only once it has a part.
 		if len(listed.parts) > 0 || listed.isComplete {
 			text, initURL = p.appendSegmentTags(text, index, initURL, sign, listedAt)
 		}
 		if index >= firstWithParts {
-			text = appendParts(text, listed, query)
+			text = appendParts(text, listed, partQuery)
 		}
 		switch {
 		case !listed.isComplete:
-			text = fmt.Appendf(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s?%s\"\n", listed.describeFile(PartFile, len(listed.parts)), query)
+			text = fmt.Appendf(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s?%s\"\n", listed.describeFile(PartFile, len(listed.parts)), partQuery)
 		case len(listed.parts) == 0:
 			text = append(text, "#EXT-X-GAP\n"...)
 			fallthrough
 		default:
-			text = fmt.Appendf(text, "#EXTINF:%.5f,\n%s?%s\n", max(listed.duration, time.Millisecond).Seconds(), listed.describeFile(SegmentFile, len(listed.parts)), query)
+			file := listed.describeFile(SegmentFile, len(listed.parts))
+			text = fmt.Appendf(text, "#EXTINF:%.5f,\n%s?%s\n", max(listed.duration, time.Millisecond).Seconds(), file, sign(file, listedAt))
 		}
 	}
 	if p.isEnded {
@@ -120,7 +132,7 @@ func (p *Playlist) appendSegmentTags(text []byte, index int, previousInitURL str
 		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 	}
 	file := File{Kind: InitFile, Audio: listed.init.audio, Hash: listed.init.name}
-	initURL = file.String() + "?" + sign(file.GetScope(), listedAt)
+	initURL = file.String() + "?" + sign(file, listedAt)
 	if initURL != previousInitURL {
 		text = fmt.Appendf(text, "#EXT-X-MAP:URI=\"%s\"\n", initURL)
 	}

@@ -78,7 +78,7 @@ func TestNodeThatFindsTheAudioTrimmedServesTheFilesOfAnother(t *testing.T) {
 		playlist, err = early.GetPlaylist(t.Context(), "news", nil)
 		require.NoError(t, err)
 		require.NotEqual(t, defaultAAC, playlist.segments[2].init.audio)
-		text := (&Playlist{segments: playlist.segments[2:3]}).encodeText(func(string, time.Time) string { return "signature" })
+		text := (&Playlist{segments: playlist.segments[2:3]}).encodeText(func(File, time.Time) string { return "signature" })
 		names := regexp.MustCompile(`(?:init|part|segment)-[^?]+`).FindAllString(string(text), -1)
 		require.Len(t, names, 12)
 		for _, name := range names {

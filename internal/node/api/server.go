@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,6 +64,8 @@ type Server struct {
 	Logger      *slog.Logger
 	// HasMetricsListener moves /metrics from NewHTTPServer to NewMetricsServer.
 	HasMetricsListener bool
+
+	isRelease5Reached atomic.Bool
 }
 
 func (s *Server) registerMonitoringRoutes(mux *http.ServeMux, includesMetrics bool) {
