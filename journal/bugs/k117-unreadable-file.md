@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Tests.** `storage.TestUnreadableFileCostsOnlyItsChunks`.
 
-**Cost.** The file keeps its space until the filesystem is repaired.
+**Cost.** The file keeps its space until its last chunk is deleted or replaced. If it cannot be removed then, it stays until the filesystem is repaired (`storage.TestUnreadableFileIsRemovedWithItsLastRecord`).

@@ -29,8 +29,19 @@ func (r *reclaimer) reclaimFile(file fileID) error {
 	isIncomplete, lookupErr := r.index.hasFileKey(incompletePrefix, file)
 	_, statErr := r.files.GetAllocatedBytes(r.getFilePath(file))
 	isMissing := errors.Is(statErr, fs.ErrNotExist)
-	err := cmp.Or(r.getFailure(), countErr, lookupErr, r.checkOpenError(file, ignoreError(statErr, fs.ErrNotExist)))
+	err := cmp.Or(r.getFailure(), countErr, lookupErr)
+	if err != nil {
+		return err
+	}
+	err = r.checkOpenError(file, ignoreError(statErr, fs.ErrNotExist))
 	switch {
+	case errors.Is(err, errUnreadableFile) && liveBytes == 0 && !isIncomplete:
+		// Its removal is likely to fail too, which must not fail the disk.
+		isRemoved := r.index.syncRemovals() == nil && r.files.Remove(r.getFilePath(file)) == nil
+		if !isRemoved {
+			return err
+		}
+		return cmp.Or(r.classifyError(r.syncDirectory(r.path)), r.removeEmptyFile(file))
 	case err != nil:
 		return err
 	case liveBytes == 0 && (!isIncomplete || isMissing):
@@ -130,29 +141,37 @@ func (e *fileErasure) findLiveRecords(isIncomplete bool) (err error) {
 			return err
 		}
 	}
-	var unindexed, suspects []recordHeader
+	var found, unindexed, suspects []recordHeader
 	var dead, intact []extent
+	isCorrupt := map[int64]bool{}
 	e.scan, err = e.scanFile(location{file: e.file}, func(scanned scannedRecord) error {
 		if e.tasks.isStopped() {
 			return fs.ErrClosed
 		}
-		header, isIntact := scanned.recordHeader, scanned.decodePayload(scanned.data) != nil
-		isLive, err := e.index.hasEntry(header)
-		if isIntact {
-			intact = append(intact, header.getExtent())
+		found = append(found, scanned.recordHeader)
+		if scanned.decodePayload(scanned.data) == nil {
+			isCorrupt[scanned.location.position] = true
+		} else {
+			intact = append(intact, scanned.getExtent())
 		}
-		switch {
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	hasEntry, err := e.index.findEntries(found)
+	for index, header := range found {
+		switch isLive, isIntact := hasEntry[index], !isCorrupt[header.location.position]; {
 		case isLive && !isIntact:
 			suspects = append(suspects, header)
 		case !isLive && isIncomplete && isIntact && !deleted.isDeleted(header):
 			unindexed = append(unindexed, header)
 		case !isLive:
 			dead = append(dead, header.getExtent())
-			return err
+			continue
 		}
 		e.live = append(e.live, header)
-		return err
-	})
+	}
 	if err == nil && isIncomplete {
 		e.unknown = findUnknownExtents(intact, e.scan)
 		err = e.index.completeFile(e.file, unindexed, countTotalBytes(e.live), len(e.unknown) == 0)

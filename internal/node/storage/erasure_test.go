@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -274,5 +276,35 @@ func TestLongBacklogOfErasuresStartsEarly(t *testing.T) {
 		require.Empty(t, r.listDueFiles())
 		time.Sleep(defaultLimits.compactionDelay - 299*erasureDuration)
 		require.Len(t, r.listDueFiles(), 300)
+	})
+}
+
+func TestUnreadableFileIsRemovedWithItsLastRecord(t *testing.T) {
+	files, chunks := newFaultFS(), generateChunks(1, 0, 1, 100)
+	store := openTestStore(t, files)
+	require.NoError(t, <-store.startAppend(newKey("a"), chunks))
+	files.injectFault("open", chunkFileSuffix, func() error { return syscall.EIO })
+	require.NoError(t, <-store.startDelete(newKey("a")))
+	require.Zero(t, countStoredFragments(t, files, chunks))
+	require.False(t, store.Chunks().GetHealth().Failed)
+}
+
+// The reads of the 20 files take as long as those of 1,200 full ones on a usual disk.
+func TestKnownIssueErasureOfManyFilesMissesTheDeadline(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1406", "deleted bytes remain")
+	synctest.Test(t, func(t *testing.T) {
+		files := newFaultFS()
+		store, deleted := openErasureStore(t, files), generateChunks(1, 0, 20, 100)
+		for index, kept := range generateChunks(2, 0, len(deleted), 128<<10) {
+			result := store.startAppend(newKey("deleted"), deleted[index:index+1])
+			require.NoError(t, errors.Join(<-store.startAppend(newKey("kept"), []protocol.Chunk{kept}), <-result))
+		}
+		files.injectFault("read", chunkFileSuffix, func() error {
+			time.Sleep(30 * time.Second)
+			return nil
+		})
+		require.NoError(t, <-store.startDelete(newKey("deleted")))
+		time.Sleep(erasureDeadline)
+		require.Zero(t, countStoredFragments(t, files, deleted), "deleted bytes remain")
 	})
 }

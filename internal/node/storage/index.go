@@ -258,6 +258,32 @@ func (x *chunkIndex) hasEntry(header recordHeader) (bool, error) {
 	return value != nil, err
 }
 
+// findEntries is hasEntry for many records. It looks them up in the order of their keys, which is several times faster.
+func (x *chunkIndex) findEntries(headers []recordHeader) (hasEntry []bool, err error) {
+	hasEntry = make([]bool, len(headers))
+	keys, order := make([][]byte, len(headers)), make([]int, len(headers))
+	for index, header := range headers {
+		keys[index], order[index] = appendEntryKey(make([]byte, 0, 1+len(header.key.Stream)+entrySuffixBytes), header), index
+	}
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	for page := range slices.Chunk(order, indexPageEntries) { // An open iterator pins memtables.
+		err = x.iterateRange([]byte{entryPrefix}, []byte{entryPrefix + 1}, func(iterator *pebble.Iterator) error {
+			for _, index := range page {
+				hasEntry[index] = iterator.SeekGE(keys[index]) && bytes.Equal(iterator.Key(), keys[index])
+				err := iterator.Error() // The next seek would clear it.
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			break
+		}
+	}
+	return hasEntry, err
+}
+
 // listReplacedEntries returns the entries of key with offsets in [from, through] that are not current.
 func (x *chunkIndex) listReplacedEntries(key record.SegmentKey, from, through protocol.Offset) (replaced []recordHeader, err error) {
 	var previous recordHeader
