@@ -43,7 +43,7 @@ func TestRegisterScrubReadsTheDevice(t *testing.T) {
 
 // It is not parallel, because it measures the reads of the process.
 func TestChunkVerificationReadsTheDevice(t *testing.T) {
-	const chunkCount, payloadBytes = 8, 100_000
+	const chunkCount, payloadBytes = 100, 100_000
 	key, chunks := newKey("a"), generateChunks(1, 0, chunkCount, payloadBytes)
 	for _, isBuffered := range []bool{false, true} {
 		directory := t.TempDir()
