@@ -25,3 +25,16 @@ A step is bounded by a limit in [limits.md](../docs/limits.md#frames).
 
 **Not charged.** A reply with a file of `live.m3u8` is charged only after 5 s, so that ordinary ones cost a timer and no lock. The encoding of a part takes twice its size for one step.
 The index of an MP4 file takes 23 bytes per frame in the temporary directory.
+`flv.nalConverter` splits up to 64 KiB of units without a slice again for each further such message, which costs the publisher's connection CPU time but no memory.
+
+**Checks.** Removing any of six mechanisms fails the tests of odd streams: the limits on copies of sets, on the frames of a PES packet and on silence, the copy of each audio frame,
+the search of only new bytes, and the reuse of descriptions. Ten minutes each of `FuzzDemuxer` (0.6 million inputs), `FuzzOutputs` (0.9) and `FuzzRemuxer` (4.1) found nothing.
+
+**Cost.** `BenchmarkOutputFanOut` shows none above its noise. The versions alternated on four cores of a host with a load of 20 to 80. "After" is `aac63c02`, which lacks the timer of slow replies.
+
+| Viewers | Node's cores at `21b13ca5` | After | Ack p99 in ms at `21b13ca5` | After |
+|---|---|---|---|---|
+| 1,000 of HLS, 1 Mbps | 0.96, 0.95, 0.99 | 0.95, 1.04, 1.00 | 118, 559, 141 | 142, 155, 134 |
+| 1,000 of HLS, 6 Mbps | 1.20, 1.07, 1.31 | 1.08, 1.16, 1.14 | 150, 116, 196 | 139, 140, 140 |
+| 200 of SRT, 1 Mbps | 0.44, 0.52, 0.52 | 0.41, 0.48, 0.44 | 99, 48, 64 | 93, 76, 76 |
+| 200 of SRT, 6 Mbps | 0.75, 0.71, 0.79 | 0.77, 0.70, 0.78 | 96, 80, 101 | 84, 71, 85 |
