@@ -94,6 +94,13 @@ func (c lastCopyCluster) requireSalvage(obstacleKind string) {
 	c.declareHolderLost("--accept-data-loss", obstacleKind+":"+string(c.damaged.ID)+",unconfirmed,last-copies:9").requireFailure(`no complete copy on any working disk; see stream "news"`)
 	waitUntil(c.t, "the status names the stream between shard moves", c.namesStream)
 	require.NoError(c.t, c.holder.Start())
+	waitUntil(c.t, "a coordinator reaches the declared node", func() bool {
+		return slices.ContainsFunc(c.Nodes, func(node *localcluster.Node) bool {
+			return bytes.Contains(readFile(c.t, node.LogFile), []byte("declared lost is running"))
+		})
+	})
+	c.declareHolderLost().requireFailure("with --salvage")
+	c.declareHolderLost("--salvage")
 	requireEqualBytes(c.t, c.data, c.readStream(c.others[:1], "news"))
 	for _, path := range []string{"/readyz", "/v1/streams/news/data"} {
 		status, _ := c.sendRequest(c.holder, http.MethodGet, path)

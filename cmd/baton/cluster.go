@@ -92,8 +92,9 @@ func runRemove(change *clusterChange) error {
 
 func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
 	var waivers []string
+	var salvages bool
 	command := newChangeCommand(flags, "declare-lost", "Declare that stopped nodes and their data are permanently gone", func(change *clusterChange) error {
-		change.body.AcceptDataLoss = waivers
+		change.body.AcceptDataLoss, change.salvages = waivers, salvages
 		err := change.postAction("declare-lost")
 		if err != nil {
 			return err
@@ -106,6 +107,8 @@ func newDeclareLostCommand(flags *clientFlags) *cobra.Command {
 		return change.waitUntil(changeProgress.isEmptied, "Other nodes hold all shards and segments.")
 	})
 	command.Flags().StringSliceVar(&waivers, "accept-data-loss", nil, "proceed despite these comma-separated `obstacles`, which a refusal names; each may lose acked data")
+	command.Flags().BoolVar(&salvages, "salvage", false, "while waiting, read segments without a complete copy from the declared nodes, which you must trust")
+	command.MarkFlagsMutuallyExclusive("salvage", "no-wait")
 	command.Example += "\n  baton cluster declare-lost ams --accept-data-loss unconfirmed:mil/1,unread"
 	return command
 }

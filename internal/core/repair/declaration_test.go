@@ -305,7 +305,7 @@ func TestSegmentThatTheArchiveDoesNotReturnIsNamedAndSalvaged(t *testing.T) {
 			c.filterPackets(world.Drop, func(packet world.Packet) bool {
 				return !packet.Message.Route().IsSalvage && (packet.To == holder.ID || packet.From.Node == holder.ID)
 			})
-			holder.Start()
+			c.startWithSalvage(holder)
 			c.RunFor(time.Minute)
 			holder.Crash()
 			c.requireReadable(0)

@@ -140,6 +140,8 @@ type backlogRequest struct {
 	FaultDigest uint64 `cbor:"3,keyasint,omitempty"`
 	// ChecksLastCopies has the copies read that would become the last without SelectedNodes.
 	ChecksLastCopies bool `cbor:"30,keyasint,omitempty"`
+	// SalvagedNodes are the lost nodes from which an operator requests a salvage.
+	SalvagedNodes []topology.NodeID `cbor:"31,keyasint,omitempty"`
 }
 
 type nodeFault struct {

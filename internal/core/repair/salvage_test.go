@@ -8,7 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/membership"
+	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
@@ -26,6 +29,17 @@ func (c *testCluster) forceDeclaration(lost *world.Node) (requestCount *int) {
 		return !isSalvage && (packet.To == lost.ID || packet.From.Node == lost.ID)
 	})
 	return requestCount
+}
+
+// startWithSalvage starts lost, and repeats the request for its salvage as the command does.
+func (c *testCluster) startWithSalvage(lost *world.Node) {
+	lost.Start()
+	commanded := c.Nodes[len(c.Nodes)-1]
+	request := func() { c.engines[commanded].Repair.RequestSalvage([]topology.NodeID{lost.ID}, func(error) {}) }
+	commanded.Run(func() {
+		request()
+		commanded.Env.RunPeriodically(repair.SalvageLifetime/3, request)
+	})
 }
 
 // getNodeProgress asks the last node, which no test declares lost.
@@ -72,7 +86,7 @@ func TestLastCopyIsSalvagedFromADeclaredNode(t *testing.T) {
 			c.waitUntilUnrecoverable(lost)
 			c.RunFor(6 * time.Minute) // Retries are at their longest delay.
 
-			lost.Start()
+			c.startWithSalvage(lost)
 			c.RunFor(3 * time.Second)
 			require.Empty(t, c.getNodeProgress(lost).UnrecoverableStream)
 			c.RunFor(30 * time.Second)
@@ -97,7 +111,7 @@ func TestAuditedSegmentThatLosesItsLastCopyLaterIsNamedAndSalvaged(t *testing.T)
 	}
 	c.forceDeclaration(lost)
 	c.waitUntilUnrecoverable(lost)
-	lost.Start()
+	c.startWithSalvage(lost)
 	c.RunFor(30 * time.Second)
 	c.requireReadable(0)
 }
@@ -113,6 +127,25 @@ func TestDeclaredNodeIsNotContactedWhileAnotherCopyIsComplete(t *testing.T) {
 	require.Zero(t, *requestCount)
 }
 
+func TestLostNodeSuppliesNothingWithoutACurrentRequest(t *testing.T) {
+	c := newCluster(t, withoutScrubber())
+	sealed, lost := c.publishTwoCopies(), c.Nodes[1]
+	lost.Crash()
+	c.corruptCopy(c.Nodes[0], sealed, 1)
+	c.forceDeclaration(lost)
+	c.waitUntilUnrecoverable(lost)
+	c.runOperation(func(e *engine.Engine, done func(error)) { e.Repair.RequestSalvage([]topology.NodeID{lost.ID}, done) })
+	c.RunFor(repair.SalvageLifetime)
+	lost.Start()
+	c.RunFor(10 * time.Minute)
+	c.waitUntilUnrecoverable(lost)
+
+	lost.KillProcess()
+	c.startWithSalvage(lost)
+	c.RunFor(30 * time.Second)
+	c.requireReadable(0)
+}
+
 func TestSalvageReadsNoSegmentThatHasAnotherSource(t *testing.T) {
 	c := newClusterWithMap(t, world.NewMap(5, 1, 1), withoutScrubber())
 	first, lost := c.publishTwoCopies(), c.Nodes[1]
@@ -124,7 +157,7 @@ func TestSalvageReadsNoSegmentThatHasAnotherSource(t *testing.T) {
 	c.filterPackets(world.Drop, func(packet world.Packet) bool {
 		return filter(packet) == world.Drop || hasType(packet, "*read.fetchRequest")
 	})
-	lost.Start()
+	c.startWithSalvage(lost)
 	c.RunFor(3 * time.Minute)
 	for _, node := range c.Nodes[2:] {
 		require.Subset(t, []record.SegmentKey{getKey(first)}, node.Disk.ListSegments(), "node %s", node.ID)
@@ -140,7 +173,7 @@ func TestIncompleteCopyOfADeclaredNodeRepairsNothing(t *testing.T) {
 	require.True(t, lost.Disk.CorruptChunk(getKey(sealed), segmentBytes-1))
 	wipeNode(c.Nodes[0])
 	c.forceDeclaration(lost)
-	lost.Start()
+	c.startWithSalvage(lost)
 	c.RunFor(3 * time.Minute)
 	c.waitUntilUnrecoverable(lost)
 	require.Equal(t, sealed.Replicas, c.listDescriptors()[0].Replicas)

@@ -96,10 +96,10 @@ func (scan *shardScan) forgetResolvedStalls() {
 	maps.DeleteFunc(scan.shard.stalledRepairs, func(_ record.SegmentKey, stalled stalledRepair) bool { return stalled.seenAt < scan.startedAt })
 }
 
-// invalidateUnrecoverableShards discards the scans whose result a new salvage source may change.
-func (c *coordinator) invalidateUnrecoverableShards() {
+// invalidateUnderReplicatedShards discards the scans whose result a new salvage source may change.
+func (c *coordinator) invalidateUnderReplicatedShards() {
 	for shardIndex := range c.shards {
-		if shard := &c.shards[shardIndex]; shard.hasUnrecoverableSegment() || shard.running != nil {
+		if shard := &c.shards[shardIndex]; shard.result != nil && shard.result.backlog.UnderReplicatedSegments > 0 || shard.running != nil {
 			shard.invalidate()
 		}
 	}

@@ -129,6 +129,8 @@ func (s *Server) startChange(action string, change MembershipChange, done func(e
 		}
 	case "remove":
 		start = service.RemoveNodes
+	case "salvage":
+		start = s.Engine.Repair.RequestSalvage
 	case "declare-lost":
 		waivers, err := membership.ParseWaivers(change.AcceptDataLoss, s.Engine.Env.Topology.Map())
 		if err != nil {
@@ -142,7 +144,7 @@ func (s *Server) startChange(action string, change MembershipChange, done func(e
 			})
 		}
 	default:
-		done(protocol.Errorf(protocol.CodeNotFound, "action %.40q is not add, drain, undrain, remove or declare-lost", action))
+		done(protocol.Errorf(protocol.CodeNotFound, "action %.40q is not add, drain, undrain, remove, declare-lost or salvage", action))
 		return
 	}
 	nodes, err := s.resolveTargets(change.Targets)
