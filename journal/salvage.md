@@ -28,4 +28,4 @@ slot of the throttle until its timeout. The node is never told that it is lost: 
 
 On real processes, with default settings, the stream was readable 5 s after the node's start.
 
-**Limit.** Chunks have checksums and no signatures. A stolen machine that answers could forge a segment that has no other copy.
+**Limit.** Chunks have checksums and no signatures. A stolen machine that answers could forge a segment that has no other copy, so a salvage now [needs a request](bugs/k1425-salvage-from-a-stolen-machine.md).
