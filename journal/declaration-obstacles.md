@@ -27,7 +27,7 @@ The minimum epoch now rises on the coordinator, before the declaration, and spre
 **Cost.** A declaration now always awaits a scan of every shard, which ends about 7 s after the node stopped. Reports alone took 3 s. While a shard has no
 majority, and during an upgrade from 0.4, the operator must waive `unread`.
 
-**Limit.** With two surviving copies, neither is read. Both would have to be damaged at the same chunk.
+**Limit.** With two surviving copies, neither is read. Both would have to be damaged at the same chunk. An archived segment's object counts as a second copy, and is not read either.
 
 Five tests made one attempt 3 to 5 s after a crash, and expected it to pass. They now repeat it for the 14 s that the HTTP API does. The scripts that
 showed earlier bugs with the bare flag were rerun with the obstacles named, and otherwise unchanged.

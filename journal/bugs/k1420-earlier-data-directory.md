@@ -19,7 +19,7 @@ one. `declare-lost` of the other holder then passed without an override. A read 
 Only a member that could resume takes a higher incarnation for a contradiction. Any other may have registered it itself before a crash. The first version
 overlooked that an admitted member (W4) may have done so too, and reported a lost disk in 1 of 4,000 simulator seeds. Such a member now only starts a new base boot.
 
-**Limit.** A node that is an acceptor of no shard has no incarnation. If it also ran with another runtime directory, only its peers' memory shows the missed boot.
+[K1426](k1426-missed-boot-without-a-shard.md) remains.
 
 **Tests.** `TestWitnessFollowsItsNodeToAnyDataDirectory`, `TestEarlierDiskWithItsOwnWitnessIsNoEvidence`, `TestEarlierDiskWithItsOwnWitnessIsAudited`,
 `TestRolledBackCopyDoesNotCountWithAWitnessThatMissedABoot`, and the mutants `noW5BaseBoot` and `noW5PeerReply` of the model D-evidence.

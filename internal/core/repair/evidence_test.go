@@ -15,6 +15,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/core/repair"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -184,8 +185,8 @@ func TestWitnessDetectsARollbackOfARepairCopy(t *testing.T) {
 }
 
 // returnToEarlierDisk runs the first node on an empty disk without its witness, and calls useNewDisk. It then
-// starts the node with its earlier disk and witness, after every peer has forgotten that boot.
-func (c *testCluster) returnToEarlierDisk(useNewDisk func()) {
+// stops the nodes that remember that boot, and starts the first with its earlier disk and witness.
+func (c *testCluster) returnToEarlierDisk(informedNodes []*world.Node, useNewDisk func()) {
 	moved := c.Nodes[0]
 	moved.KillProcess()
 	memory, snapshot := moved.WitnessMemory, moved.Disk.TakeSnapshot()
@@ -193,7 +194,7 @@ func (c *testCluster) returnToEarlierDisk(useNewDisk func()) {
 	wipeNode(moved)
 	c.RunFor(3 * time.Minute)
 	useNewDisk()
-	for _, node := range c.Nodes {
+	for _, node := range informedNodes {
 		node.KillProcess()
 	}
 	moved.Disk.RestoreSnapshot(snapshot)
@@ -206,7 +207,7 @@ func TestEarlierDiskWithItsOwnWitnessIsNoEvidence(t *testing.T) {
 	moved, holder, behind := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	c.publishSegments(1)
 	c.RunFor(3 * time.Minute)
-	c.returnToEarlierDisk(func() {
+	c.returnToEarlierDisk(c.Nodes, func() {
 		behind.KillProcess()
 		c.RunFor(5 * time.Second)
 		c.publishSegments(1)
@@ -226,16 +227,37 @@ func TestEarlierDiskWithItsOwnWitnessIsNoEvidence(t *testing.T) {
 }
 
 func TestEarlierDiskWithItsOwnWitnessIsAudited(t *testing.T) {
-	c := newClusterWithMap(t, world.NewMap(3, 1, 2), withoutScrubber())
+	c := newClusterWithMap(t, world.NewMap(7, 1, 8), withoutScrubber())
+	require.True(t, c.isMissingCopyRestoredAfterAMissedBoot())
+}
+
+func TestKnownIssueNodeWithoutAShardTrustsAWitnessThatMissedABoot(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1426", "the audit was skipped")
+	c := newClusterWithMap(t, world.NewMap(7, 1, 1), withoutScrubber())
+	require.NotContains(t, c.Nodes[0].InitialMap.GetAcceptors(stream), c.Nodes[0].ID)
+	require.True(t, c.isMissingCopyRestoredAfterAMissedBoot(), "the audit was skipped")
+}
+
+// isMissingCopyRestoredAfterAMissedBoot has peers in two sites miss the other boot, so they agree that the node may skip its audit.
+func (c *testCluster) isMissingCopyRestoredAfterAMissedBoot() bool {
 	c.RunFor(3 * time.Minute)
-	c.returnToEarlierDisk(func() {
-		c.publishSegments(1)
+	informedNodes := c.Nodes[:5]
+	for _, node := range c.Nodes[5:] {
+		c.Network.Isolate(node.ID)
+	}
+	var sealed record.Descriptor
+	c.returnToEarlierDisk(informedNodes, func() {
+		sealed = c.publishSegments(1)
 		c.RunFor(3 * time.Minute)
+		require.Contains(c.t, c.Nodes[0].Disk.ListSegments(), getKey(sealed))
 	})
-	c.Nodes[1].Start()
-	c.Nodes[2].Start()
+	c.Network.Heal()
+	c.RunFor(5 * time.Second)
+	for _, node := range informedNodes[1:] {
+		node.Start()
+	}
 	c.RunFor(3 * time.Minute)
-	require.Equal(t, 3, c.countStoredCopies())
+	return slices.Contains(c.Nodes[0].Disk.ListSegments(), getKey(sealed))
 }
 
 func TestDeclarationReadsTheCopyThatWouldBecomeTheLast(t *testing.T) {
