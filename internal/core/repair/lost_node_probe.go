@@ -41,6 +41,9 @@ func (p *lostNodeProber) permitSalvage(nodes []topology.NodeID) {
 		if !p.isSalvagePermitted(node) && p.lostNodeProbes[node].boot != 0 {
 			p.coordinator.invalidateUnderReplicatedShards()
 		}
+		if p.salvageDeadlines == nil {
+			p.salvageDeadlines = map[topology.NodeID]time.Duration{}
+		}
 		p.salvageDeadlines[node] = p.env.Now() + SalvageLifetime
 	}
 }

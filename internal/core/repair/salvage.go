@@ -61,6 +61,11 @@ func (r *salvageReply) checkRange(request *salvageRequest) error {
 	return nil
 }
 
+// RequestSalvage lets repair read from the lost ones among nodes for SalvageLifetime.
+func (s *Service) RequestSalvage(nodes []topology.NodeID, done func(error)) {
+	s.counter.pollBacklogs(s.listReachableNodes(), &backlogRequest{SalvagedNodes: nodes}, func(clusterBacklog) { done(nil) })
+}
+
 // serveSalvage runs on every node, because no member tells a lost node of its declaration.
 func (r *replicaServer) serveSalvage(_ env.Sender, request *salvageRequest, respond func(*salvageReply)) {
 	if request.From >= request.End {
