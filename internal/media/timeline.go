@@ -78,7 +78,8 @@ func (g *pictureGroup) isRepeatable() bool {
 	return g.startsWithIDR && g.byteCount <= mpegts.MaxRepeatedBytes && g.pictureCount <= mpegts.MaxRepeatedPictures
 }
 
-// marker chooses the timestamps and flags of frames.
+// marker chooses the timestamps and flags of frames. typescript/src/marker.ts must follow each change,
+// which TestTypeScriptMarksEqualThoseOfGo checks.
 type marker struct {
 	timeline
 	warnings warnings
