@@ -183,13 +183,13 @@ func TestProductionConfigurationHasNoDebugEndpoints(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, useProductionConfiguration)
 	node := cluster.Nodes[0]
-	_, err := localcluster.FetchMetrics(t.Context(), cluster.HTTPClient, node.DebugURL)
+	_, err := localcluster.FetchMetrics(t.Context(), cluster.HTTPClient, node.DebugURL, cluster.Token)
 	require.ErrorContains(t, err, "connection refused")
 	for path, method := range map[string]string{"/debug/pprof/": http.MethodGet, "/debug/conditions/reload": http.MethodPost} {
 		code, _ := cluster.sendRequest(node, method, path)
 		require.Equal(t, http.StatusNotFound, code, path)
 	}
-	_, err = localcluster.FetchMetrics(t.Context(), cluster.HTTPClient, strings.Replace(node.URL, "https", "http", 1))
+	_, err = localcluster.FetchMetrics(t.Context(), cluster.HTTPClient, strings.Replace(node.URL, "https", "http", 1), "")
 	require.ErrorContains(t, err, "HTTP request to an HTTPS server")
 }
 

@@ -24,6 +24,8 @@ type Keyring struct {
 	isStale atomic.Bool
 	staleAt atomic.Pointer[time.Time]
 	clock   atomic.Pointer[clockStatus]
+	// verifiedAt is the time of the last SetFreshnessTimeout, or else of NewKeyring.
+	verifiedAt atomic.Pointer[time.Time]
 
 	mutex           sync.Mutex
 	revocationPages map[string]Revocations
@@ -43,6 +45,7 @@ type Revocations map[string]int64
 func NewKeyring(keys Keys) *Keyring {
 	keyring := &Keyring{GetTime: time.Now, revocationPages: map[string]Revocations{}, bindings: map[*Claims]context.CancelCauseFunc{}}
 	keyring.keys.Store(&keys)
+	keyring.verifiedAt.Store(new(time.Now()))
 	keyring.SetClockStatus(nil, false)
 	return keyring
 }
@@ -91,6 +94,7 @@ func (k *Keyring) SetStale(isStale bool) {
 
 // SetFreshnessTimeout makes CheckFreshness fail after timeout, even if a pause delays SetStale.
 func (k *Keyring) SetFreshnessTimeout(timeout time.Duration) {
+	k.verifiedAt.Store(new(time.Now()))
 	k.staleAt.Store(new(time.Now().Add(timeout)))
 }
 

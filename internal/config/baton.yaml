@@ -99,9 +99,12 @@ client:
   key_file: node.key
   # Serves HTTP without TLS, as for a proxy on this machine. It requires a loopback listen address.
   plain_http: false
+  # The pages that may send cookies with their requests for video, such as ["https://www.example.com"].
+  # Every page may send requests without them.
+  credential_origins:
 
-# A listener for /metrics, /healthz and /readyz, such as "10.0.0.5:9090". They need no token. With
-# an address here, client.listen no longer serves /metrics.
+# A listener for /metrics, /healthz and /readyz, such as "10.0.0.5:9090". They need no token there.
+# With an address here, client.listen no longer serves /metrics, for which it needs a token.
 metrics:
   listen: ""
   # Serves HTTP without TLS. Otherwise the listener has the certificate of client.listen.

@@ -85,9 +85,11 @@ type Client struct {
 	CertificateFile string `yaml:"certificate_file"`
 	KeyFile         string `yaml:"key_file"`
 	PlainHTTP       bool   `yaml:"plain_http"`
+	// CredentialOrigins have the form of an Origin header.
+	CredentialOrigins []string `yaml:"credential_origins"`
 }
 
-// Metrics configures a separate listener for /metrics. With an empty address, Client serves it.
+// Metrics configures a separate listener for /metrics. With an empty address, Client serves it, with a token.
 type Metrics struct {
 	Listen    string `yaml:"listen"`
 	PlainHTTP bool   `yaml:"plain_http"`
@@ -182,6 +184,7 @@ func (n *Node) Validate() error {
 		n.Broadcasts.Validate(),
 		n.Webhook.Validate(),
 		n.LoadBalancers.validate(),
+		validateOrigins("client.credential_origins", n.Client.CredentialOrigins),
 		validateAddress("peer.listen", n.Peer.Listen),
 		validateAddress("client.listen", n.Client.Listen),
 		validateOptionalAddress("metrics.listen", n.Metrics.Listen),

@@ -60,6 +60,7 @@ func (n *node) startAPI() error {
 		LiveHLS:            livePlaylists,
 		Gatherer:           n.registry,
 		HasMetricsListener: n.settings.Metrics.Listen != "",
+		CredentialOrigins:  n.settings.Client.CredentialOrigins,
 		Logger:             n.logger,
 	}
 	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_ready", Help: "1 if /readyz succeeds."}, func() float64 {

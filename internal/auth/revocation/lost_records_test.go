@@ -56,7 +56,7 @@ func TestRevocationAppliesAfterTheRegisterWasLost(t *testing.T) {
 }
 
 func TestReturningCopyIsMergedWithTheRegisterThatReplacedIt(t *testing.T) {
-	for newCount := 1; newCount <= 2; newCount++ { // The register's version is below that of the copy, or equal.
+	for newCount := 1; newCount <= 4; newCount++ { // The register's version is below that of the copy, equal, or above.
 		t.Run(fmt.Sprint("new_count=", newCount), func(t *testing.T) {
 			c := newClusterWithMap(t, 1, world.NewMap(4, 1, testShardCount))
 			acceptors, survivor := c.splitByRole(rootName)

@@ -76,13 +76,19 @@ func (p page) encodeValue() (lease.ClusterValue, error) {
 	return lease.ClusterValue{Version: p.version, Data: data}, err
 }
 
-// conflictsWith reports whether value has the version of p and other content.
-func (p page) conflictsWith(value lease.ClusterValue) bool {
-	if value.Version != p.version {
-		return false
+// conflictsWith reports whether other has the version of p and other content.
+func (p page) conflictsWith(other page) bool {
+	return other.version == p.version && (!maps.Equal(p.entries, other.entries) || !maps.Equal(p.references, other.references))
+}
+
+// hasEntryBeyond reports whether p has an entry that lasts past unixSeconds, and that other lacks or keeps for less long.
+func (p page) hasEntryBeyond(other page, unixSeconds int64) bool {
+	for tokenID, expiry := range p.entries {
+		if expiry > unixSeconds && other.entries[tokenID] < expiry {
+			return true
+		}
 	}
-	other, err := decodePage(value)
-	return err == nil && (!maps.Equal(p.entries, other.entries) || !maps.Equal(p.references, other.references))
+	return false
 }
 
 // mergePage adds the entries and references of other, even beyond maxPageEntryCount.

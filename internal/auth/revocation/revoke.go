@@ -157,9 +157,9 @@ func (u *update) createSuccessor(name string, value lease.ClusterValue, edit fun
 		return value, err
 	}
 	// If this node knows more than value, either the register was lost, or it has changed and the swap fails.
-	if knownVersion := u.getKnownVersion(name); knownVersion > p.version || u.pages[name].conflictsWith(value) {
+	if knownVersion := u.getKnownVersion(name); knownVersion > p.version || u.showsLostRegister(u.pages[name], value) {
 		p.mergePage(u.pages[name])
-		p.version = knownVersion
+		p.version = max(p.version, knownVersion)
 	}
 	maps.DeleteFunc(p.entries, func(_ string, expiry int64) bool { return expiry < u.cutoff })
 	maps.DeleteFunc(p.references, func(name string, version uint64) bool {

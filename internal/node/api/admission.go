@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// tokenlessCPUShare applies to each of /metrics and /readyz, which anyone may request.
-	tokenlessCPUShare = 0.05
+	// monitoringCPUShare applies to each of /metrics and /readyz.
+	monitoringCPUShare = 0.05
 	// maxClusterQueries applies to each route that sends a message to every node or shard.
 	maxClusterQueries = 8
 	// maxStreamQueries allows 500 requests per second at a round trip of 120 ms.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -25,7 +26,7 @@ func TestMetricsRequestsGetABoundedCPUShare(t *testing.T) {
 			time.Sleep(gatherDuration)
 			return float64(gatherCount.Add(1))
 		}))
-		handler, startTime := (&Server{Gatherer: registry}).NewHandler(), time.Now()
+		handler, startTime := (&Server{Gatherer: registry, Logger: slog.Default()}).NewMetricsServer().Handler, time.Now()
 		var clients sync.WaitGroup
 		for range 50 * runtime.GOMAXPROCS(0) {
 			clients.Go(func() {

@@ -53,29 +53,52 @@ func (s *Server) authorizeAnyAction(r *http.Request) (stream string, err error) 
 	return stream, err
 }
 
-// authorizeCluster checks that the request may perform action on every stream.
-func (s *Server) authorizeCluster(r *http.Request, action auth.Action) error {
-	_, err := s.authorizeRequest(r, auth.AllStreams, action)
-	return err
-}
-
-// authorizeAllStreams is like authorizeCluster, but fails while the revocations may be incomplete.
-// Only the requests with which an operator restores a quorum must work then.
+// authorizeAllStreams checks that the request may perform action on every stream. It fails while the revocations may be incomplete.
 func (s *Server) authorizeAllStreams(r *http.Request, action auth.Action) error {
 	freshnessErr := s.Keyring.CheckFreshness() // It comes first, as in Keyring.Authorize.
-	return cmp.Or(s.authorizeCluster(r, action), freshnessErr)
+	_, err := s.authorizeRequest(r, auth.AllStreams, action)
+	return cmp.Or(err, freshnessErr)
+}
+
+// authorizeCluster is like authorizeAllStreams, for the requests with which an operator examines a cluster without a quorum.
+// While the revocations may be incomplete, it needs the copies of a majority, or else a new token.
+func (s *Server) authorizeCluster(r *http.Request, action auth.Action) error {
+	return s.authorizeWithoutQuorum(r, action, func(claims auth.Claims, copyErr error) error {
+		if copyErr != nil && !s.Keyring.IsNewerThanRevocations(claims) {
+			return newTokenAgeError("it has no quorum, and reaches no majority of the nodes")
+		}
+		return nil
+	})
 }
 
 // authorizeMembershipChange cannot wait for the revocation list's quorum, which the change may restore.
-// While the revocations may be incomplete, it checks the token against the copies of the other nodes.
+// While the revocations may be incomplete, it needs both the copies of a majority and a recent token.
 func (s *Server) authorizeMembershipChange(r *http.Request) error {
+	return s.authorizeWithoutQuorum(r, auth.ActionAdmin, func(claims auth.Claims, copyErr error) error {
+		if copyErr == nil && !s.Keyring.IsRecent(claims) {
+			return newTokenAgeError("it has no quorum")
+		}
+		return copyErr
+	})
+}
+
+// authorizeWithoutQuorum calls checkUnverified if the revocations may be incomplete, once it has added those of the reachable nodes.
+func (s *Server) authorizeWithoutQuorum(r *http.Request, action auth.Action, checkUnverified func(claims auth.Claims, copyErr error) error) error {
 	freshnessErr := s.Keyring.CheckFreshness()
-	err := s.authorizeCluster(r, auth.ActionAdmin)
+	_, err := s.authorizeRequest(r, auth.AllStreams, action)
 	if err != nil || freshnessErr == nil {
 		return err
 	}
 	_, copyErr := host.Await(r.Context(), s.Loop, func(done func(struct{}, error)) {
 		s.Revocations.CollectCopies(s.Engine.Membership.ListVoters(), func(err error) { done(struct{}{}, err) })
 	})
-	return cmp.Or(s.authorizeCluster(r, auth.ActionAdmin), copyErr)
+	claims, err := s.authorizeRequest(r, auth.AllStreams, action)
+	if err != nil {
+		return err
+	}
+	return checkUnverified(claims, copyErr)
+}
+
+func newTokenAgeError(cause string) error {
+	return protocol.Errorf(protocol.CodeNoQuorum, "the node cannot tell whether the access token is revoked, because %s: issue a new one with 'baton token', and use it within %.0f minutes", cause, auth.MaxRecentTokenAge.Minutes())
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/covey-live/baton/protocol"
@@ -18,16 +19,16 @@ var (
 )
 
 // allowAnyOrigin lets any page call the API. That is safe because a browser attaches no token by itself:
-// the API uses no cookies. Only the media routes allow a request with credentials, as players make for
-// a CDN, so that a proxy that turns a cookie into a token exposes no other route.
-func allowAnyOrigin(next http.Handler) http.Handler {
+// the API uses no cookies. A proxy may turn a cookie into a token, so only credentialOrigins
+// may send credentials, and only to the media routes, as players do for a CDN.
+func allowAnyOrigin(credentialOrigins []string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers", "*")
 		header.Set("X-Content-Type-Options", "nosniff")
-		if mediaPathPattern.MatchString(r.URL.EscapedPath()) {
-			allowCredentials(header, r.Header.Get("Origin"))
+		if len(credentialOrigins) > 0 && mediaPathPattern.MatchString(r.URL.EscapedPath()) {
+			allowCredentials(header, r.Header.Get("Origin"), credentialOrigins)
 		}
 		if r.Method != http.MethodOptions {
 			next.ServeHTTP(w, r)
@@ -41,10 +42,10 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 	})
 }
 
-// allowCredentials names the origin for every request, since one with credentials need not have a cookie.
-func allowCredentials(header http.Header, origin string) {
+// allowCredentials names a listed origin for every request, since one with credentials need not have a cookie.
+func allowCredentials(header http.Header, origin string, credentialOrigins []string) {
 	header.Add("Vary", "Origin")
-	if origin != "" {
+	if slices.Contains(credentialOrigins, origin) {
 		header.Set("Access-Control-Allow-Origin", origin)
 		header.Set("Access-Control-Allow-Credentials", "true")
 		header.Set("Access-Control-Expose-Headers", exposedHeaders)

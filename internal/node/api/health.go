@@ -13,8 +13,12 @@ func handleLiveness(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, map[string]string{"status": "ok"})
 }
 
-func (s *Server) handleReadiness(w http.ResponseWriter, _ *http.Request) {
-	writeResult(w, map[string]string{"status": "ready"}, s.CheckReadiness())
+// writeReadiness keeps only the code of readinessErr, which may name nodes, unless authorize succeeds.
+func writeReadiness(w http.ResponseWriter, readinessErr error, authorize func() error) {
+	if readinessErr != nil && authorize() != nil {
+		readinessErr = protocol.Errorf(protocol.GetCode(readinessErr), "the node is not ready: for the reason, send a token that may read all streams")
+	}
+	writeResult(w, map[string]string{"status": "ready"}, readinessErr)
 }
 
 // CheckReadiness returns the reason why clients should avoid this node, or nil.

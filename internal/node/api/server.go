@@ -64,22 +64,37 @@ type Server struct {
 	Logger      *slog.Logger
 	// HasMetricsListener moves /metrics from NewHTTPServer to NewMetricsServer.
 	HasMetricsListener bool
+	// CredentialOrigins may send credentials to the media routes.
+	CredentialOrigins []string
 
 	isRelease5Reached atomic.Bool
 }
 
-func (s *Server) registerMonitoringRoutes(mux *http.ServeMux, includesMetrics bool) {
+// registerMonitoringRoutes shows metrics and the reason of a failed /readyz only to the requests that authorize accepts.
+func (s *Server) registerMonitoringRoutes(mux *http.ServeMux, includesMetrics bool, authorize func(*http.Request) error) {
 	addRoute(mux, "GET /healthz", handleLiveness)
-	addRoute(mux, "GET /readyz", limitRequests(budget.NewCPUShare("readiness requests", tokenlessCPUShare), s.handleReadiness))
-	if includesMetrics {
-		handler := promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true})
-		addRoute(mux, "GET /metrics", limitRequests(budget.NewCPUShare("metrics requests", tokenlessCPUShare), handler.ServeHTTP))
+	addRoute(mux, "GET /readyz", limitRequests(budget.NewCPUShare("readiness requests", monitoringCPUShare), func(w http.ResponseWriter, r *http.Request) {
+		writeReadiness(w, s.CheckReadiness(), func() error { return authorize(r) })
+	}))
+	if !includesMetrics {
+		return
 	}
+	handler := promhttp.HandlerFor(s.Gatherer, promhttp.HandlerOpts{DisableCompression: true})
+	sendMetrics := limitRequests(budget.NewCPUShare("metrics requests", monitoringCPUShare), handler.ServeHTTP)
+	addRoute(mux, "GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		err := authorize(r)
+		if err != nil {
+			writeError(w, err)
+			return
+		}
+		sendMetrics(w, r)
+	})
 }
 
 func (s *Server) registerRoutes(mux *http.ServeMux) {
 	streamQueries := budget.New("stream status requests", maxStreamQueries)
-	s.registerMonitoringRoutes(mux, !s.HasMetricsListener)
+	// A loopback address earns no exemption, because a proxy on this machine gives it to every client.
+	s.registerMonitoringRoutes(mux, !s.HasMetricsListener, func(r *http.Request) error { return s.Keyring.AuthorizeMonitoring(getToken(r)) })
 	addRoute(mux, "GET /v1/cluster", limitRequests(budget.New("cluster status requests", maxClusterQueries), s.handleClusterStatus))
 	addRoute(mux, "GET "+MembershipPath, limitRequests(budget.New("membership requests", maxClusterQueries), s.handleMembershipProgress))
 	addRoute(mux, "GET "+EraseCheckPath, limitRequests(budget.New("erase checks", maxClusterQueries), s.handleEraseCheck), "targets")
@@ -118,10 +133,10 @@ func addRoute(mux *http.ServeMux, pattern string, handler http.HandlerFunc, para
 // NewHTTPServer returns the server of the client listener.
 func (s *Server) NewHTTPServer() *http.Server { return s.newHTTPServer(s.NewHandler()) }
 
-// NewMetricsServer returns a server for /metrics, /healthz and /readyz.
+// NewMetricsServer returns a server for /metrics, /healthz and /readyz, which needs no token.
 func (s *Server) NewMetricsServer() *http.Server {
 	mux := http.NewServeMux()
-	s.registerMonitoringRoutes(mux, true)
+	s.registerMonitoringRoutes(mux, true, func(*http.Request) error { return nil })
 	return s.newHTTPServer(s.wrapRoutes(mux))
 }
 
@@ -153,7 +168,7 @@ func (s *Server) NewHandler() http.Handler {
 
 func (s *Server) wrapRoutes(mux *http.ServeMux) http.Handler {
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { handleUnknownRoute(mux, w, r) })
-	return s.logPanics(allowAnyOrigin(limitHeaderCount(rejectMalformedQuery(mux))))
+	return s.logPanics(allowAnyOrigin(s.CredentialOrigins, limitHeaderCount(rejectMalformedQuery(mux))))
 }
 
 // logPanics reports a handler's panic as an error, because ErrorLog has the debug level.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/auth"
@@ -64,19 +65,38 @@ func TestPreflightNeedsNoToken(t *testing.T) {
 	require.Equal(t, "authorization,cmcd-request", recorder.Header().Get("Access-Control-Allow-Headers"))
 }
 
-func TestOnlyMediaRoutesAllowCredentials(t *testing.T) {
-	const origin = "https://player.example.com"
-	for path, isAllowed := range map[string]bool{
+func TestOnlyListedOriginsMaySendCredentialsToMediaRoutes(t *testing.T) {
+	const listedOrigin = "https://player.example.com"
+	for path, isMediaRoute := range map[string]bool{
 		"/v1/streams/news/hls/index.m3u8": true, "/v1/streams/news/hls/0-188.ts": true, "/v1/streams/news/data": true,
 		"/v1/streams/data": false, "/v1/streams/news/key": false, "/v1/streams/news%2Fdata": false, "/v1/cluster": false,
 	} {
-		request, recorder := httptest.NewRequest(http.MethodOptions, path, nil), httptest.NewRecorder()
-		request.Header.Set("Origin", origin)
-		new(Server).NewHandler().ServeHTTP(recorder, request)
-		header := recorder.Header()
-		require.Equal(t, map[bool]string{true: origin, false: "*"}[isAllowed], header.Get("Access-Control-Allow-Origin"), path)
-		require.Equal(t, isAllowed, header.Get("Access-Control-Allow-Credentials") == "true", path)
-		require.Equal(t, isAllowed, header.Get("Vary") == "Origin", path)
+		for _, credentialOrigins := range [][]string{nil, {listedOrigin}} {
+			for _, origin := range []string{listedOrigin, listedOrigin + ".example.org", "null", ""} {
+				request, recorder := httptest.NewRequest(http.MethodOptions, path, nil), httptest.NewRecorder()
+				request.Header.Set("Origin", origin)
+				(&Server{CredentialOrigins: credentialOrigins}).NewHandler().ServeHTTP(recorder, request)
+				header, dependsOnOrigin := recorder.Header(), isMediaRoute && credentialOrigins != nil
+				isAllowed := dependsOnOrigin && origin == listedOrigin
+				require.Equal(t, map[bool]string{true: origin, false: "*"}[isAllowed], header.Get("Access-Control-Allow-Origin"), path)
+				require.Equal(t, isAllowed, header.Get("Access-Control-Allow-Credentials") == "true", path)
+				require.Equal(t, dependsOnOrigin, header.Get("Vary") == "Origin", path)
+			}
+		}
+	}
+}
+
+func TestMetricsNeedATokenEvenFromLoopbackButNoQuorum(t *testing.T) {
+	keyring := auth.NewKeyring(auth.GenerateKeys())
+	keyring.SetStale(true)
+	keyring.SetClockStatus(protocol.Errorf(protocol.CodeNoQuorum, "the clocks differ"), true)
+	handler := (&Server{Keyring: keyring, Gatherer: prometheus.NewRegistry()}).NewHandler()
+	for stream, expected := range map[string]int{"": http.StatusUnauthorized, "news": http.StatusForbidden, auth.AllStreams: http.StatusOK} {
+		token, _ := keyring.IssueToken([]string{stream}, []auth.Action{auth.ActionRead}, time.Now().Add(time.Hour)) // An empty name gives no token.
+		request, recorder := httptest.NewRequest(http.MethodGet, "http://127.0.0.1/metrics?token="+token, nil), httptest.NewRecorder()
+		request.RemoteAddr = "127.0.0.1:1234"
+		handler.ServeHTTP(recorder, request)
+		require.Equal(t, expected, recorder.Code, "stream=%q", stream)
 	}
 }
 

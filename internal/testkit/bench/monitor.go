@@ -37,7 +37,7 @@ const (
 // nodeMonitor accumulates the counters of one node across its restarts.
 type nodeMonitor struct {
 	httpClient *http.Client
-	url        string
+	url, token string
 	// process is nil for a remote node.
 	process *localcluster.Node
 	// isPaused suppresses scrapes that could only time out.
@@ -61,7 +61,7 @@ func (n *nodeMonitor) scrapeMetrics(ctx context.Context, timeout time.Duration) 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	startTime := time.Now()
-	samples, err := localcluster.FetchMetrics(ctx, n.httpClient, n.url)
+	samples, err := localcluster.FetchMetrics(ctx, n.httpClient, n.url, n.token)
 	if err == nil {
 		n.addSamples(samples, startTime)
 	}
@@ -141,7 +141,7 @@ type monitor struct {
 func newLocalMonitor(cluster *localcluster.Cluster) *monitor {
 	m := &monitor{}
 	for _, node := range cluster.Nodes {
-		m.nodes = append(m.nodes, &nodeMonitor{httpClient: cluster.HTTPClient, url: node.URL, process: node})
+		m.nodes = append(m.nodes, &nodeMonitor{httpClient: cluster.HTTPClient, url: node.URL, token: cluster.Token, process: node})
 	}
 	return m
 }

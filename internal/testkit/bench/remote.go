@@ -111,7 +111,7 @@ func (o RemoteOptions) newMonitor(r *run, urls map[topology.NodeID]string) *moni
 	m := &monitor{}
 	for _, index := range selectShard(o, r.plan.Nodes, o.isHome) {
 		id := r.plan.Nodes[index].ID
-		m.nodes = append(m.nodes, &nodeMonitor{httpClient: httpClient, url: urls[id]})
+		m.nodes = append(m.nodes, &nodeMonitor{httpClient: httpClient, url: urls[id], token: o.Cluster.Token})
 		m.result.ExternalFaultCount += len(r.plan.NodeFaults[id])
 	}
 	return m

@@ -146,7 +146,7 @@ func (n *Node) reloadConditions() error {
 		return nil
 	}
 	n.process.hasStaleConditions = false
-	_, err := sendRequest(context.Background(), n.cluster.HTTPClient, http.MethodPost, n.DebugURL+"/debug/conditions/reload")
+	_, err := sendRequest(context.Background(), n.cluster.HTTPClient, http.MethodPost, n.DebugURL+"/debug/conditions/reload", "")
 	// A starting node listens before it reads the file, so one that refuses has yet to read it.
 	if errors.Is(err, syscall.ECONNREFUSED) || n.process.isExitExpected {
 		return nil
@@ -157,7 +157,7 @@ func (n *Node) reloadConditions() error {
 // WaitUntilReady waits until /readyz succeeds. It fails if the node exits or ctx ends.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	for {
-		_, err := sendRequest(ctx, n.cluster.HTTPClient, http.MethodGet, n.URL+"/readyz")
+		_, err := sendRequest(ctx, n.cluster.HTTPClient, http.MethodGet, n.URL+"/readyz", n.cluster.Token)
 		if err == nil {
 			return nil
 		}
@@ -174,13 +174,13 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 
 // ReadMetrics returns the samples of the current run as FetchMetrics does.
 func (n *Node) ReadMetrics(ctx context.Context) (map[string]float64, error) {
-	return FetchMetrics(ctx, n.cluster.HTTPClient, n.URL)
+	return FetchMetrics(ctx, n.cluster.HTTPClient, n.URL, n.cluster.Token)
 }
 
 // FetchMetrics returns the samples of the node at baseURL. A name maps to the sum over its labels,
 // and each labelled series is also present under its full key, such as name_bucket{le="0.05"}.
-func FetchMetrics(ctx context.Context, httpClient *http.Client, baseURL string) (map[string]float64, error) {
-	body, err := sendRequest(ctx, httpClient, http.MethodGet, baseURL+"/metrics")
+func FetchMetrics(ctx context.Context, httpClient *http.Client, baseURL, token string) (map[string]float64, error) {
+	body, err := sendRequest(ctx, httpClient, http.MethodGet, baseURL+"/metrics", token)
 	if err != nil {
 		return nil, err
 	}
@@ -203,11 +203,12 @@ func FetchMetrics(ctx context.Context, httpClient *http.Client, baseURL string) 
 	return samples, nil
 }
 
-func sendRequest(ctx context.Context, httpClient *http.Client, method, url string) (body string, err error) {
+func sendRequest(ctx context.Context, httpClient *http.Client, method, url, token string) (body string, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
 		return "", err
 	}
+	request.Header.Set("Authorization", "Bearer "+token)
 	request.Close = true // A pooled connection could belong to an earlier run of the node.
 	response, err := httpClient.Do(request)
 	if err != nil {
