@@ -76,6 +76,32 @@ func (s *Service) ReadLiveLog(name string, from protocol.Offset, done func([]pro
 	})
 }
 
+// ReadRemainder is ReadLiveLog for a client. It fails within maxRecordAge of the deletion of the log's stream,
+// whereas the log itself is deleted only by a later repair.
+func (s *Service) ReadRemainder(name string, from protocol.Offset, done func([]protocol.Chunk, error)) {
+	streamName, epoch := protocol.ParseLogName(name)
+	runRequest(s, streamName, func(chosen record.Record, err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case chosen.Deleted || chosen.HasDeletedEpoch(epoch):
+			done(nil, protocol.Errorf(protocol.CodeNotFound, "stream %q was deleted", streamName))
+		default:
+			s.ReadLiveLog(name, from, done)
+		}
+	}, (*stream).readRecentRecord)
+}
+
+// readRecentRecord queries the record only if it has expired.
+func (st *stream) readRecentRecord(done func(record.Record, error)) {
+	if st.env.Now() >= st.recordExpiresAt {
+		st.recordQueries.requestResult(done)
+		return
+	}
+	st.refreshRecord()
+	done(st.record, nil)
+}
+
 func findRangeAfter(log record.Record, committed, from protocol.Offset) (record.RetainedRange, bool) {
 	for _, retained := range log.ListRetainedRanges(committed) {
 		if retained.End > from {

@@ -54,7 +54,7 @@ var ErrInputLost = errors.New("the stream is incomplete")
 var secretNames = map[string]string{"rtmp": "token", "srt": "passphrase"}
 
 // Listen opens rtmp://HOST:PORT[?token=SECRET] or srt://HOST:PORT[?passphrase=SECRET]. A path is ignored.
-// Only a HOST that resolves to a loopback address may omit the secret.
+// Only a HOST that resolves to a loopback address may omit the secret. On Linux it then admits only this user and root.
 func Listen(rawURL string) (media.Listener, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || (parsed.Scheme != "rtmp" && parsed.Scheme != "srt") || parsed.Hostname() == "" || parsed.Port() == "" {
@@ -90,15 +90,21 @@ func Listen(rawURL string) (media.Listener, error) {
 	}
 }
 
-func openListener(scheme, address, secret string) (media.Listener, error) {
+func openListener(scheme, address, secret string) (listener media.Listener, err error) {
 	if scheme == "srt" {
-		return srt.Listen(address, secret)
+		listener, err = srt.Listen(address, secret)
+	} else {
+		listener, err = rtmp.Listen(address, nil)
 	}
-	listener, err := rtmp.Listen(address, nil)
-	if err == nil && secret != "" {
-		listener = tokenListener{listener, secret}
+	switch {
+	case err != nil:
+		return nil, err
+	case secret == "":
+		return guardedListener{listener, requireOwnUser}, nil
+	case scheme == "rtmp":
+		return guardedListener{listener, requireToken(secret)}, nil
 	}
-	return listener, err
+	return listener, nil
 }
 
 // handler admits every encoder, whatever its path and token. It is also the sink of the current one.

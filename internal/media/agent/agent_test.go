@@ -86,7 +86,7 @@ func TestErrorOfACutEncoderHasItsAmounts(t *testing.T) {
 func TestInterruptWaitsForTheBacklogOfAnEncoder(t *testing.T) {
 	for backlogDuration, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 8 * time.Second: 10 * time.Second, time.Hour: 20 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			listener := tokenListener{scriptedListener{serve: func(handler media.Handler) {
+			listener := guardedListener{scriptedListener{serve: func(handler media.Handler) {
 				listenerContext, interrupt := context.WithCancel(t.Context())
 				ctx, disconnect := media.NewConnectionContext(listenerContext, handler)
 				defer disconnect(nil)
@@ -101,7 +101,7 @@ func TestInterruptWaitsForTheBacklogOfAnEncoder(t *testing.T) {
 				require.InDelta(t, expected, time.Since(interruptTime), float64(time.Second), "backlog_duration=%v", backlogDuration)
 				require.NoError(t, sink.Close(nil))
 				time.Sleep(linkSampleInterval) // monitorLink returns at its next sample.
-			}}, "secret"}
+			}}, requireToken("secret")}
 			require.NoError(t, Serve(t.Context(), listener, nil, t.Logf))
 		})
 	}

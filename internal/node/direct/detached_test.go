@@ -234,3 +234,32 @@ func TestSpoolStopsAtTheReserveOfTheDisk(t *testing.T) {
 	defer opened.closeFile(false)
 	require.Equal(t, []protocol.Chunk{{ChunkHeader: first.ChunkHeader}}, chunks)
 }
+
+func TestReadOfARemainderStopsWithin10SecondsOfADeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSimulatedCluster(t)
+		e := c.startEncoder()
+		c.isolateOwner()
+		e.sendChunks(t, 10)
+		require.Error(t, e.Close(nil))
+		c.replaceEncoder()
+		c.reconnectOwner(0)
+		c.requireKeptInput(e, 3)
+		reads := c.engines[c.world.Nodes[2]].Reads
+		logs, err := host.Await(t.Context(), c.loop, func(done func([]protocol.LiveLogStatus, error)) { reads.ListLiveLogs("news", record.Record{}, done) })
+		require.NoError(t, err)
+		readRemainder := func() error {
+			_, err := host.Await(t.Context(), c.loop, func(done func([]protocol.Chunk, error)) {
+				reads.ReadRemainder(protocol.FormatLiveLogName("news", logs[0].Epoch), 0, done)
+			})
+			return err
+		}
+		require.NoError(t, readRemainder())
+		_, err = host.Await(t.Context(), c.loop, func(done func(struct{}, error)) {
+			c.engines[c.world.Nodes[1]].Ingest.DeleteStream("news", 0, func(err error) { done(struct{}{}, err) })
+		})
+		require.NoError(t, err)
+		c.replaceEncoder() // The name is in use again.
+		require.Eventually(t, func() bool { return protocol.GetCode(readRemainder()) == protocol.CodeNotFound }, 10*time.Second, 100*time.Millisecond)
+	})
+}

@@ -36,7 +36,7 @@ func (r *Reader) startLiveRead(key batchKey, maxBytes int, done func(readResult)
 	if key.kind == kindFollowLive {
 		return r.service.FollowLive(key.stream, read.LivePosition{Offset: key.from, Epoch: key.epoch}, key.broadcastOffset, maxBytes, complete)
 	}
-	r.service.ReadLiveLog(key.stream, key.from, func(chunks []protocol.Chunk, err error) {
+	r.service.ReadRemainder(key.stream, key.from, func(chunks []protocol.Chunk, err error) {
 		if errors.Is(err, io.EOF) { // The cursor reads only below the end that the log had when it was opened.
 			stream, epoch := protocol.ParseLogName(key.stream)
 			err = protocol.Errorf(protocol.CodeOffsetTrimmed, "the live log of stream %q at epoch=%d retains nothing from offset=%d on", stream, epoch, key.from)
