@@ -20,3 +20,10 @@ The simulator's oracle and the promise check counted generations from 1, and now
 **Tests.** `TestKeyAfterLostRecordsRepeatsNoGeneration`, `TestConcurrentIssuersReturnTheSameKey`, `TestErasedClusterStartsItsEpochsAtTheClock`.
 
 **Limit.** A lost reset is part of the accepted loss. **Cost.** Numbers of 13 digits, and 8 more bytes for each epoch in a record or message.
+
+## A returning copy lost to a higher version
+
+**Found by** a review of the fix of K1100. After lost records, three new revocations gave the register a higher version than a returning node's copy of two, which the node then replaced.
+
+**Fix.** No successor of a page lacks an unexpired entry, so a node merges its copy into any version that does, and applies none without a quorum.
+**Test.** `revocation.TestReturningCopyIsMergedWithTheRegisterThatReplacedIt`, with 3 and 4 new entries. **Cost.** Each read of a page compares its entries. **Limit.** A lost key reset has no copy, and stays lost.

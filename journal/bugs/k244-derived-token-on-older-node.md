@@ -11,3 +11,10 @@ Rejected: counting nodes that were never heard, with which any restart beside a 
 **Tests.** `TestNodeOfAnEarlierReleaseIsAnOlderPeerEvenIfUnreachable`, `TestEarlierReleaseSeesTheRootIDInADerivedToken`.
 
 **Cost.** Revoking the `jti` of a derived token by ID revokes its root; pass the token itself to revoke it alone.
+
+## The shared `jti` revoked an ancestor
+
+**Found by** a tester (a model). Revoking a derived token by its `jti` revoked the root, which can be an operator's token. The fifth of a chain reused the ID of the fourth.
+
+**Fix.** From the minimum release 5 on, a derived token has its own `jti`, and its ancestors in `parent_jtis`. Below it the format is unchanged, since a node of release 4 would ignore that claim,
+and so the root's revocation. A fifth derivation is refused. **Test.** `auth.TestRevocationReachesDescendantsAndNoAncestor`. **Limit.** Tokens that were derived earlier keep the root's `jti`.

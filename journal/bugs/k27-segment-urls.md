@@ -55,3 +55,13 @@ In Chromium, for 45 s across a key activation, with a live playlist, a short rep
 Across a rolling upgrade the live playlist continued, and both replays failed. Their old URLs depend on the time of the request, so no rule can continue them.
 
 **Tests.** `TestGrowingReplayKeepsItsSegmentURLs`, `TestLiveURLIsConstantAndThatOfRelease3`, `TestExpiredURLIsValidOnlyAtTheEndOfAnOpenBroadcast`, `TestActivationOfASigningKeyChangesNoSegmentURL`.
+
+## URLs outlasted their token (K27a, K27b), and an `init` URL its expiry
+
+**Found by** a tester (a model). With a token of a year, a replay's URLs worked for a year after the revocation, and any other for hours. The exception for a backlog took
+an initialization segment for a recent one, so its URL never expired.
+
+**Cause.** One URL had to be constant, shared and revocable. **Fix.** Release 5 has [two URLs](../viewer-urls.md). The exception for a backlog and the URLs without an expiry are gone,
+and with them the tests above that asserted either. The expiry rules of release 4 remain only below the minimum release 5.
+
+**Tests.** `e2e.TestNoListedURLOutlastsItsToken`, `e2e.TestViewersShareTheSegmentsOfACachingProxyUntilADeletion`, `auth.TestViewerURLLastsAsLongAsItsToken`.

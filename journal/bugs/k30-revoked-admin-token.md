@@ -20,3 +20,15 @@ majority of the map's acceptors, as the change does. Otherwise a partition that 
 **Cost.** Such a request takes 1 s longer if a node is down. Earlier releases do not answer, so during an upgrade it may have to go to one of them.
 
 **Remains.** A revocation that no reachable node knows; see [K31](k31-missed-revocation.md). Status requests do not wait for the copies.
+
+## A revocation that no reachable node knows
+
+**Found by** a tester (a model): a node that had missed a revocation, and restarted alone, showed the cluster's status to the revoked token. Unverified copies could also admit a `declare-lost`.
+
+**Fix.** Tokens have an `iat`. Without a verified list, a change needs the copies of a majority and a token of the last 15 minutes. A status request needs those copies, or a token that is also
+newer than the node's start and its last verification. The age alone was the first idea, but it admits the tester's token, which was seconds old.
+
+**Tests.** `e2e.TestIsolatedNodeShowsItsStateOnlyToTokensThatItCanTrust`, `auth.TestTokenIsRecentFor15MinutesAndNewUntilAVerification`.
+
+**Cost.** During such an outage an operator needs the signing keys, which every node has, and a status request waits up to 1 s for copies. **Limit.** A token that is issued and revoked within those 15 minutes, on the other side
+of a partition, still passes. Metrics and the reason of `/readyz` use the node's own copy, so that monitoring continues.

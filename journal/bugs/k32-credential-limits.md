@@ -18,3 +18,10 @@ An address does not show whether its network is trusted.
 **Choice.** 3028b0d only warned, because its manual allowed a trusted network. A warning admits the encoder all the same, so the agent now refuses to start. Unlike the attempt above,
 that judges no peer: every one of those networks works once both ends have the secret, and the error shows the URL. A host name is resolved once, and the agent listens on the address that it checked.
 Tests: `TestListenBeyondLoopbackNeedsASecret`, `TestListenOnLoopbackNeedsNoSecret`, `e2e.TestAgentRefusesAWildcardAddressWithoutASecret`.
+
+## The agent admitted every local user (K32b)
+
+**Found by** a tester (a model): another user's ffmpeg published through an agent on loopback, with the owner's credential.
+
+**Fix.** Without a secret, the agent finds the encoder's socket in `/proc/net`, and admits only its own user and root. A closed socket shows the ID of root, so it counts for no one.
+**Test.** `agent.TestListenerWithoutASecretAdmitsOnlyItsOwnUser`. **Cost.** One listing of the sockets per connection. **Open.** macOS and Windows have no such file, and the RTMP secret is still sent in clear.
