@@ -24,7 +24,7 @@ func (c testCluster) startPrometheus() string {
 		targets = append(targets, fmt.Sprintf("%q", strings.TrimPrefix(node.URL, "http://")))
 	}
 	directory := c.t.TempDir()
-	configuration := fmt.Sprintf("scrape_configs: [{job_name: baton, scrape_interval: 1s, static_configs: [{targets: [%s]}]}]", strings.Join(targets, ", "))
+	configuration := fmt.Sprintf("scrape_configs: [{job_name: baton, scrape_interval: 1s, authorization: {credentials: %q}, static_configs: [{targets: [%s]}]}]", c.Token, strings.Join(targets, ", "))
 	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "prometheus.yml"), []byte(configuration), 0o600))
 	server := startProcess(c.t, exec.Command(testenv.RequireProgram(c.t, "prometheus"),
 		"--config.file", filepath.Join(directory, "prometheus.yml"), "--storage.tsdb.path", directory, "--web.listen-address", "127.0.0.1:0"))

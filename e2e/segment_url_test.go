@@ -77,14 +77,14 @@ func TestNoListedURLOutlastsItsToken(t *testing.T) {
 			}
 			require.Equal(t, claims.ExpiresAt.Unix(), seconds, url)
 			require.Less(t, getStatus(url), http.StatusBadRequest, url)
-			require.Equal(t, http.StatusUnauthorized, getStatus(viewerPattern.ReplaceAllString(url, cluster.Keyring.SignViewer(expired, "news"))), "%s after the expiry", url)
+			require.Equal(t, http.StatusForbidden, getStatus(viewerPattern.ReplaceAllString(url, cluster.Keyring.SignViewer(expired, "news"))), "%s after the expiry", url)
 			require.Equal(t, http.StatusForbidden, getStatus(strings.Replace(url, "&viewer=", "&other=", 1)), "%s without its viewer", url)
 			viewerURLs = append(viewerURLs, url)
 		}
 	}
 	cluster.startClient(cluster.Nodes[1:2], "token", "revoke", token).requireSuccess()
 	for _, url := range viewerURLs {
-		require.Equal(t, http.StatusUnauthorized, getStatus(url), "%s after the revocation", url)
+		require.Equal(t, http.StatusForbidden, getStatus(url), "%s after the revocation", url)
 	}
 }
 

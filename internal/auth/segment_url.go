@@ -80,7 +80,7 @@ func (k *Keyring) VerifyViewer(stream string, query url.Values, now time.Time) (
 	}
 	claims := Claims{ExpiresAt: time.Unix(seconds, 0), KeyID: keyID}
 	if !now.Before(claims.ExpiresAt) {
-		return "", newExpiryError(claims.ExpiresAt)
+		return "", newViewerError(newExpiryError(claims.ExpiresAt))
 	}
 	for len(ids) > 0 {
 		if claims.ID != "" {
@@ -91,7 +91,16 @@ func (k *Keyring) VerifyViewer(stream string, query url.Values, now time.Time) (
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return keyID, k.checkRevocation(claims)
+	err = k.checkRevocation(claims)
+	if err != nil {
+		return "", newViewerError(err)
+	}
+	return keyID, nil
+}
+
+// newViewerError has the code of an expired shared URL, since the request has no token that the client could replace.
+func newViewerError(cause error) error {
+	return protocol.Errorf(protocol.CodeForbidden, "load the playlist again with a valid token: %v", cause)
 }
 
 // signURL uses the key of the viewer's token, so that the activation of another key changes no URL. If keyID was
