@@ -63,8 +63,8 @@ func listSockets(isTCP bool) (procfs.NetIPSocket, error) {
 		return nil, err
 	}
 	if isTCP {
-		ipv4, ipv4Err := files.NetTCP()
-		ipv6, ipv6Err := files.NetTCP6()
+		ipv4, ipv4Err := files.NetTCP()  //nolint:staticcheck // The deprecation concerns the cost of frequent listings.
+		ipv6, ipv6Err := files.NetTCP6() //nolint:staticcheck // The same.
 		return procfs.NetIPSocket(append(ipv4, ipv6...)), errors.Join(ipv4Err, ignoreDisabledIPv6(ipv6Err))
 	}
 	ipv4, ipv4Err := files.NetUDP()
