@@ -18,6 +18,7 @@ type coordinator struct {
 	planner  *planner
 	policy   *archivePolicy
 	prober   *lostNodeProber
+	uptime   *uptimeCounter
 
 	shards []shardState
 	// scans holds those that are ready to list registers. scanAuditCount counts their unanswered audits.

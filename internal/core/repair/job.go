@@ -53,7 +53,7 @@ func (j *jobRunner) withChosenState(job segmentJob) segmentJob {
 func (j *jobRunner) confirmSegment(audited auditedSegment, done func(error)) {
 	next := audited.Descriptor
 	next.IsAudited = audited.IsAudited || audited.countCompleteCopies() == len(audited.Replicas)
-	if next.IsAudited == audited.IsAudited && next.ConfirmedAt != 0 {
+	if next.IsAudited == audited.IsAudited && !j.coordinator.uptime.needsConfirmationTime(next) {
 		j.env.Post(func() { done(nil) })
 		return
 	}
@@ -136,16 +136,13 @@ func (j *jobRunner) repairSegment(audited auditedSegment, done func(error)) {
 // swapDescriptor proposes next as the successor of current, which is chosen. The first successor gets ConfirmedAt.
 func (j *jobRunner) swapDescriptor(stream string, current, next record.Descriptor, done func(error)) {
 	next.Version = current.Version + 1
-	if next.ConfirmedAt != 0 {
+	if !j.coordinator.uptime.needsConfirmationTime(next) {
 		j.proposeDescriptor(stream, current, next, done)
 		return
 	}
-	j.node.Clock.ReadBounds(func(bounds clock.Bounds, err error) {
-		if spread := bounds.Latest.Sub(bounds.Earliest); spread > maxClockSpread {
-			err = fmt.Errorf("the clocks of the reachable sites differ by %v, expected at most %v", spread, maxClockSpread)
-		}
+	j.readConfirmationTime(func(confirmedAt, confirmedUptime int64, err error) {
 		if err == nil {
-			next.ConfirmedAt = bounds.Latest.UnixMilli() + 1
+			next.ConfirmedAt, next.ConfirmedUptime = cmp.Or(next.ConfirmedAt, confirmedAt), confirmedUptime
 		} else if next.Archived == current.Archived && next.IsAudited == current.IsAudited && slices.Equal(next.Replicas, current.Replicas) {
 			done(err)
 			return
@@ -156,6 +153,20 @@ func (j *jobRunner) swapDescriptor(stream string, current, next record.Descripto
 			}
 			done(cmp.Or(swapErr, err))
 		})
+	})
+}
+
+// readConfirmationTime passes upper bounds of both clocks of retention.Time to done, in milliseconds.
+func (j *jobRunner) readConfirmationTime(done func(calendar, uptime int64, err error)) {
+	j.node.Clock.ReadBounds(func(bounds clock.Bounds, err error) {
+		if spread := bounds.Latest.Sub(bounds.Earliest); spread > maxClockSpread {
+			err = fmt.Errorf("the clocks of the reachable sites differ by %v, expected at most %v", spread, maxClockSpread)
+		}
+		if err != nil {
+			done(0, 0, err)
+			return
+		}
+		j.coordinator.uptime.readUpperBound(func(uptime int64, err error) { done(bounds.Latest.UnixMilli()+1, uptime, err) })
 	})
 }
 

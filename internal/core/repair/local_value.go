@@ -22,9 +22,13 @@ func loadLocalValue[T any](store env.RegisterStore, key string) T {
 
 // saveLocalValue calls done once the write is synced or has failed.
 func saveLocalValue(store env.RegisterStore, key string, value any, done func()) {
+	store.Write([]env.KeyValue{{Key: key, Value: encodeValue(key, value)}}, func(error) { done() })
+}
+
+func encodeValue(name string, value any) []byte {
 	data, err := cbor.Marshal(value)
 	if err != nil {
-		panic(fmt.Sprintf("encode %s: %v", key, err))
+		panic(fmt.Sprintf("encode %s: %v", name, err))
 	}
-	store.Write([]env.KeyValue{{Key: key, Value: data}}, func(error) { done() })
+	return data
 }

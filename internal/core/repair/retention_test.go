@@ -59,6 +59,64 @@ func TestNewAgeLimitAppliesToEarlierSegments(t *testing.T) {
 	require.EqualValues(t, segmentBytes, c.readRecord().StartOffset)
 }
 
+func (c *testCluster) jumpWallClocks(offset time.Duration) {
+	for _, node := range c.Nodes {
+		node.JumpWallClock(offset)
+	}
+}
+
+// Clocks that are behind at the seal make a segment look old once they are corrected.
+func TestNoWallClockAdvancesAnExpiry(t *testing.T) {
+	for name, offsetAtSeal := range map[string]time.Duration{"ahead after the seal": 0, "behind at the seal": -8 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, withMaxAge(maxAge))
+			c.jumpWallClocks(offsetAtSeal)
+			c.publishSegments(1)
+			c.RunFor(2 * time.Minute)
+			c.jumpWallClocks(8 * time.Hour)
+			c.restartNodes()
+			c.RunFor(time.Minute)
+			for _, node := range c.Nodes { // Each coordinator is replaced, and loses its disk.
+				node.Crash()
+				c.RunFor(10 * time.Second)
+				wipeNode(node)
+				c.RunFor(25 * time.Second)
+			}
+			c.requireReadable(0)
+			c.RunFor(3 * time.Minute)
+			require.EqualValues(t, segmentBytes, c.readRecord().StartOffset)
+		})
+	}
+}
+
+func TestStoppedClusterDelaysOnlyTheExpiriesThatPrecedeTheStop(t *testing.T) {
+	c := newAuditedCluster(t, 1, withMaxAge(maxAge))
+	for _, node := range c.Nodes {
+		node.Crash()
+	}
+	c.RunFor(30 * 24 * time.Hour)
+	c.restartNodes()
+	c.RunFor(maxAge)
+	require.EqualValues(t, segmentBytes, c.readRecord().StartOffset)
+	c.publishSegments(1)
+	c.RunFor(maxAge + 100*time.Second)
+	require.EqualValues(t, 2*segmentBytes, c.readRecord().StartOffset)
+}
+
+func TestRestoredAgeLimitAppliesWithinOneAge(t *testing.T) {
+	c := newCluster(t, withMaxAge(maxAge))
+	c.options.Repair.Retention.MaxAge = 0
+	c.jumpWallClocks(365 * 24 * time.Hour) // The counter stops for that long.
+	c.restartNodes()
+	c.RunFor(time.Minute)
+	c.publishSegments(1)
+	c.RunFor(maxAge)
+	c.options.Repair.Retention.MaxAge = maxAge
+	c.restartNodes()
+	c.RunFor(maxAge + 100*time.Second)
+	require.EqualValues(t, segmentBytes, c.readRecord().StartOffset)
+}
+
 func TestDistantExpiryNeedsNoTask(t *testing.T) {
 	c := newAuditedCluster(t, 1, withOptions(func(options *repair.Options) {
 		options.Retention.MaxAge, options.SweepInterval, options.BroadcastTimeout = maxAge, time.Minute, time.Second

@@ -7,6 +7,7 @@ import (
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/repair/retention"
 )
 
 const (
@@ -31,8 +32,8 @@ type shardScan struct {
 	startedAt   time.Duration
 	cancelSync  func()
 	isSynced    bool
-	// now is a lower bound of the calendar time, if the retention policy needs one.
-	now    time.Time
+	// now is set if the retention policy needs a time.
+	now    retention.Time
 	cursor lease.Cursor
 	// pendingCount counts the unanswered audits, and the listing until it ends.
 	pendingCount, pageCount int
@@ -54,7 +55,7 @@ func (c *coordinator) startScan(shardIndex int) {
 	}
 	shard.running, shard.outdatedAt, shard.dueAt, shard.hasProgress, shard.hasNewStall = scan, never, never, false, false
 	scan.cancelSync = c.node.Lease.SyncShard(shardIndex, func() {
-		c.readRetentionTime(func(now time.Time, err error) {
+		c.readRetentionTime(func(now retention.Time, err error) {
 			scan.now, scan.needsRetry, scan.isSynced = now, err != nil, true
 			c.scans = append(c.scans, scan)
 			if len(c.scans) == 1 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/repair/retention"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -30,14 +31,16 @@ func (i *inspection) enforceRetention(done func(error)) {
 	})
 }
 
-// readRetentionTime passes a lower bound of the calendar time to done, or the zero time if no segment expires by age.
-func (c *coordinator) readRetentionTime(done func(time.Time, error)) {
+// readRetentionTime passes the current time to done, or the zero value if no segment expires by age.
+func (c *coordinator) readRetentionTime(done func(retention.Time, error)) {
 	if c.policy.getPolicy().Retention.MaxAge == 0 {
-		done(time.Time{}, nil)
+		done(retention.Time{}, nil)
 		return
 	}
 	c.node.Clock.ReadBounds(func(bounds clock.Bounds, err error) {
-		done(bounds.Earliest, err) // S7: several sites support the current time.
+		c.uptime.readLowerBound(bounds.Earliest, func(uptime time.Time, uptimeErr error) {
+			done(retention.Time{Calendar: bounds.Earliest, Uptime: uptime}, cmp.Or(err, uptimeErr)) // S7: several sites support the current time.
+		})
 	})
 }
 
@@ -48,12 +51,12 @@ func (i *inspection) findRetentionStart(start protocol.Offset, done func(protoco
 		done(start, nil)
 		return
 	}
-	i.readRetentionTime(func(now time.Time, clockErr error) { // Without a time, the size limit still applies.
+	i.readRetentionTime(func(now retention.Time, clockErr error) { // Without a time, the size limit still applies.
 		i.skipExpiredPage(start, now, func(start protocol.Offset, err error) { done(start, cmp.Or(err, clockErr)) })
 	})
 }
 
-func (i *inspection) skipExpiredPage(start protocol.Offset, now time.Time, done func(protocol.Offset, error)) {
+func (i *inspection) skipExpiredPage(start protocol.Offset, now retention.Time, done func(protocol.Offset, error)) {
 	i.listDescriptors(i.stream, start, descriptorPageSize, func(page []record.Descriptor, err error) {
 		page = selectSegmentsBelow(page, i.latest.SealedEnd)
 		if err != nil || len(page) == 0 {

@@ -74,7 +74,7 @@ func (c *coordinator) planWork(audited auditedSegment) (work segmentWork) {
 	if work.needsArchival {
 		work.backlog.UnarchivedSegments, work.backlog.UnarchivedBytes = 1, int64(audited.End-audited.Start)
 	}
-	work.needsConfirmation = audited.ConfirmedAt == 0 || !audited.IsAudited && completeCount == len(audited.Replicas)
+	work.needsConfirmation = c.uptime.needsConfirmationTime(audited.Descriptor) || !audited.IsAudited && completeCount == len(audited.Replicas)
 	if work.needsArchival && c.isRecent(audited.Descriptor) { // The swap that records the upload confirms it too.
 		work.needsConfirmation = false
 	}

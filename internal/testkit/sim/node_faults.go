@@ -62,8 +62,8 @@ func (f *injector) pauseNode(node *world.Node) {
 	f.scheduleReversal(node.Resume)
 }
 
-// jumpWallClock affects one node throughout half of the runs, which retention must tolerate.
-// Every other promise must hold with any number of wrong clocks.
+// jumpWallClock affects one node throughout half of the runs, in which retention must tolerate jumps
+// of monotonic clocks too. Every promise must hold with any number of wrong wall clocks.
 func (f *injector) jumpWallClock(node *world.Node) {
 	f.wrongClockNode = cmp.Or(f.wrongClockNode, node)
 	if f.config.Seed%4 < 2 {
@@ -77,7 +77,9 @@ func (f *injector) jumpWallClock(node *world.Node) {
 }
 
 func (f *injector) jumpMonotonicClock(node *world.Node) {
-	node.AdvanceMonotonicClock(f.DrawDuration(maxMonotonicClockJump))
+	delta := f.DrawDuration(maxMonotonicClockJump)
+	f.oracle.ObserveMonotonicClockJump(delta)
+	node.AdvanceMonotonicClock(delta)
 }
 
 func (f *injector) blockLink(node *world.Node) {

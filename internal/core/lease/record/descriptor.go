@@ -63,6 +63,9 @@ type Descriptor struct {
 	// ConfirmedAt, if not 0, is a time in Unix milliseconds that follows the seal according to the
 	// clocks of several sites. Retention by age counts from it. It is 0 in version 0.
 	ConfirmedAt int64 `cbor:"20,keyasint,omitempty"`
+	// ConfirmedUptime, if not 0, is an upper bound of the cluster's uptime counter at the seal, in milliseconds.
+	// Retention by age counts from it too. It is 0 in version 0, and before release 5.
+	ConfirmedUptime int64 `cbor:"23,keyasint,omitempty"`
 	// IsAudited is set once each of Replicas has reported a complete copy. It is false in version 0.
 	IsAudited bool `cbor:"21,keyasint,omitempty"`
 	// ArchiveIDs identify the endpoints, with bucket and prefix, at which the object of an archived segment

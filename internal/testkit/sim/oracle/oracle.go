@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
@@ -73,6 +74,7 @@ type Oracle struct {
 	policy                Policy
 	objectCount           int
 	hasSeveralWrongClocks bool
+	monotonicClockError   time.Duration
 }
 
 type decodedRegister struct {

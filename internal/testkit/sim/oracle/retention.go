@@ -19,8 +19,11 @@ type Policy struct {
 	ThirdCopyDelay time.Duration
 }
 
-// ObserveSecondWrongClock suspends the check of Policy.MaxAge, which tolerates one wrong clock.
+// ObserveSecondWrongClock leaves the monotonic clocks as the only measure of Policy.MaxAge.
 func (o *Oracle) ObserveSecondWrongClock() { o.hasSeveralWrongClocks = true }
+
+// ObserveMonotonicClockJump lets a segment expire that much earlier, but only if several wall clocks were wrong too.
+func (o *Oracle) ObserveMonotonicClockJump(delta time.Duration) { o.monotonicClockError += delta }
 
 func (o *Oracle) observeArchive() {
 	previousCount := o.objectCount
@@ -33,9 +36,13 @@ func (o *Oracle) observeArchive() {
 // permitExpiredSegments raises the permitted start offset as far as the retention limits allow.
 func (s *Stream) permitExpiredSegments(sealedEnd protocol.Offset) {
 	o := s.oracle
+	minAge := o.policy.MaxAge
+	if o.hasSeveralWrongClocks {
+		minAge -= o.monotonicClockError
+	}
 	for _, proposed := range s.records.proposals {
 		for _, sealed := range proposed.value.Sealed {
-			isOld := o.hasSeveralWrongClocks || o.world.Now()-proposed.storedAt >= o.policy.MaxAge
+			isOld := o.world.Now()-proposed.storedAt >= minAge
 			isExcess := sealed.End+protocol.Offset(o.policy.MaxStreamBytes) <= sealedEnd
 			if o.policy.MaxAge > 0 && isOld || o.policy.MaxStreamBytes > 0 && isExcess {
 				s.PermitTrim(sealed.End)
