@@ -312,3 +312,17 @@ func TestObjectChecksUploadNothingThatTheStoreMayHave(t *testing.T) {
 	}
 	require.Equal(t, len(c.published), c.GetCounter("baton_archived_bytes_total"))
 }
+
+func TestLastCopyBesideTheArchiveWaitsOnlyWhileTheStoreAnswers(t *testing.T) {
+	c := newCluster(t, withArchive(false))
+	c.publishSegments(1)
+	c.waitForCopies(2)
+	c.waitForStoredCopies(2)
+	c.GetNode(c.listDescriptors()[0].Replicas[0].Node).Crash()
+	c.RunFor(3 * time.Minute)
+	require.Zero(t, c.GetCounter("baton_repaired_bytes_total"))
+	c.store.IsUnavailable = true
+	c.RunFor(20 * time.Second)
+	require.Equal(t, segmentBytes, c.GetCounter("baton_repaired_bytes_total"))
+	c.requireReadable(0)
+}

@@ -38,7 +38,7 @@ func (p *planner) planStep(audited auditedSegment) (step *repairStep, isSatisfie
 	}
 	retained := filterReplicas(audited.Replicas, func(node topology.NodeID) bool { return p.canRetainCopy(node, audited.getState(node)) })
 	complete, damaged := audited.selectReplicas(retained, copyComplete), audited.selectReplicas(retained, copyDamaged)
-	if !p.policy.mayBeInOwnArchive(audited.Descriptor) && audited.countCompleteCopies() == 1 && len(retained) >= requiredCount { // A last copy does not wait for UnreachableTimeout.
+	if !p.policy.hasReachableObject(audited.Descriptor) && audited.countCompleteCopies() == 1 && len(retained) >= requiredCount { // A last copy does not wait for UnreachableTimeout.
 		retained = filterReplicas(retained, func(node topology.NodeID) bool { return p.monitor.conditions[node].presence != nodeAbsent })
 	}
 	switch {

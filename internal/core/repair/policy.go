@@ -28,6 +28,8 @@ type archivePolicy struct {
 	// archiveIDs has the archiveID of each reachable node with the same ArchiveLocation, and usedArchiveIDs its sorted, distinct values.
 	archiveIDs     map[topology.NodeID]uint64
 	usedArchiveIDs []uint64
+	// isStoreDown is set while the store has not answered this node's last listing of the markers.
+	isStoreDown bool
 }
 
 func (p *archivePolicy) loadPolicy() {
@@ -90,6 +92,18 @@ func (p *archivePolicy) isInOwnArchive(sealed record.Descriptor) bool {
 // mayBeInOwnArchive needs only this node's endpoint, or a segment of an earlier release, which names no store.
 func (p *archivePolicy) mayBeInOwnArchive(sealed record.Descriptor) bool {
 	return sealed.Archived && p.node.Archive != nil && (len(sealed.ArchiveIDs) == 0 || slices.Contains(sealed.ArchiveIDs, p.archiveID))
+}
+
+// hasReachableObject lets the last local copy wait for an absent replica, which spares a reboot the copying of a node's data.
+func (p *archivePolicy) hasReachableObject(sealed record.Descriptor) bool {
+	return p.mayBeInOwnArchive(sealed) && !p.isStoreDown
+}
+
+func (p *archivePolicy) setStoreDown(isDown bool) {
+	if isDown != p.isStoreDown {
+		p.isStoreDown = isDown
+		p.coordinator.handleConditionChange()
+	}
 }
 
 // needsArchival includes an archived segment whose last replicas may go, since that takes a new verification.

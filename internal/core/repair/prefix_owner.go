@@ -35,8 +35,8 @@ type prefixGuard struct {
 	policy *archivePolicy
 
 	// result is that of the last check, and applies until validUntil.
-	result                  error
-	validUntil, idleCheckAt time.Duration
+	result                             error
+	checkedAt, validUntil, idleCheckAt time.Duration
 	// waiting is not empty during a check.
 	waiting []func(error)
 	// sampledStream is where the next search for an object of this cluster continues.
@@ -44,9 +44,13 @@ type prefixGuard struct {
 }
 
 // startChecks claims the prefix before the first upload, restores a deleted marker, and keeps the gauge current.
+// While a node is absent, the checks also show whether the store has failed with it.
 func (g *prefixGuard) startChecks() {
 	g.env.RunPeriodically(tickInterval, func() {
-		if g.policy.getPolicy().HasArchive && len(g.waiting) == 0 && g.env.Now() >= g.idleCheckAt {
+		now := g.env.Now()
+		isDue := now >= g.idleCheckAt || g.policy.coordinator.monitor.hasAbsentNode && now >= g.checkedAt+g.options.AuditDelay
+		if isDue && g.policy.getPolicy().HasArchive && len(g.waiting) == 0 {
+			g.validUntil = now
 			g.checkOwner(func(error) {})
 		}
 	})
@@ -70,6 +74,7 @@ func (g *prefixGuard) checkOwner(done func(error)) {
 
 func (g *prefixGuard) resolveOwner(hasWrittenMarker bool) {
 	g.node.Archive.ListOwnerMarkers(func(markers OwnerMarkers, err error) {
+		g.policy.setStoreDown(err != nil)
 		conflict := fmt.Errorf("%w; it has the marker %s of another cluster, expected %s", errForeignPrefix, markers.ForeignName, markers.OwnName)
 		switch {
 		case err != nil:
@@ -137,6 +142,7 @@ func (g *prefixGuard) finishCheck(err error) {
 		g.env.Logger.Error("archiving is stopped", "location", g.options.ArchiveLocation, "error", err)
 	}
 	callers := g.waiting
+	g.checkedAt = now
 	g.result, g.validUntil, g.idleCheckAt, g.waiting = err, now+lifetime, now+g.env.AddJitter(idleDelay), nil
 	for _, done := range callers {
 		done(err)

@@ -64,7 +64,7 @@ func (c *coordinator) planWork(audited auditedSegment) (work segmentWork) {
 	}
 	work.step, work.needsRepair = step, !isSatisfied
 	completeCount, requiredCount := audited.countCompleteCopies(), c.policy.countRequiredCopies(audited.Descriptor)
-	work.isUrgent = step != nil && !c.policy.mayBeInOwnArchive(audited.Descriptor) && completeCount > 0 && c.getPriority(audited) <= priorityOneRegion
+	work.isUrgent = step != nil && !c.policy.hasReachableObject(audited.Descriptor) && completeCount > 0 && c.getPriority(audited) <= priorityOneRegion
 	if !isSatisfied && requiredCount > 0 && (c.getPriority(audited) <= priorityOneRegion || completeCount < requiredCount && (step == nil || !c.isRoutineRepair(audited))) {
 		work.backlog.UnderReplicatedSegments, work.isDeferred = 1, false
 	} else if !isSatisfied && completeCount < requiredCount {

@@ -155,6 +155,10 @@ func formatObjectName(stream string, sealed record.Descriptor) string {
 
 func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout time.Duration, request func(context.Context) error, done func(error)) {
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
+	a.runRequest(ctx, cancel, slots, name, request, done)
+}
+
+func (a *Archive) runRequest(ctx context.Context, cancel context.CancelFunc, slots *semaphore.Weighted, name string, request func(context.Context) error, done func(error)) {
 	a.requests.Go(func() {
 		defer cancel()
 		err := slots.Acquire(ctx, 1)
@@ -163,7 +167,7 @@ func (a *Archive) startRequest(slots *semaphore.Weighted, name string, timeout t
 			slots.Release(1)
 		}
 		if err != nil {
-			err = fmt.Errorf("archive object %s: %w", name, err)
+			err = fmt.Errorf("archive object %s: %w", name, cmp.Or(context.Cause(ctx), err))
 		}
 		a.loop.Run(func() { done(err) })
 	})

@@ -64,27 +64,36 @@ func (l layout) locatePayload(from, end protocol.Offset) byteRange {
 	return byteRange{lastPage.position + lastPage.length + int64(from-l.start), int64(end - from)}
 }
 
-// encodeIndex returns everything that precedes the payload. headers is contiguous and not empty.
-func encodeIndex(headers []protocol.ChunkHeader) []byte {
-	format := layout{version: untimedVersion}
+func (l layout) countObjectBytes() int64 { return l.locatePayload(l.end, l.end).position }
+
+// addPage counts the next page of chunks. The version starts as untimedVersion.
+func (l *layout) addPage(headers []protocol.ChunkHeader) {
+	l.chunkCount += int64(len(headers))
 	if slices.ContainsFunc(headers, func(header protocol.ChunkHeader) bool { return header.Time != 0 }) {
-		format.version = timedVersion
+		l.version = timedVersion
 	}
-	preamble := binary.BigEndian.AppendUint32([]byte(magic), format.version)
-	preamble = binary.BigEndian.AppendUint64(preamble, uint64(headers[0].Offset))
-	preamble = binary.BigEndian.AppendUint64(preamble, uint64(headers[len(headers)-1].End()))
-	preamble = binary.BigEndian.AppendUint64(preamble, uint64(len(headers)))
-	var directory, pages []byte
-	for pageHeaders := range slices.Chunk(headers, headersPerPage) {
-		directory = binary.BigEndian.AppendUint64(directory, uint64(pageHeaders[0].Offset))
-		var page []byte
-		for _, header := range pageHeaders {
-			paddingBytes := int(format.countSlotBytes()) - header.CountEncodedBytes()
-			page = append(protocol.AppendChunkHeader(page, header), make([]byte, paddingBytes)...)
-		}
-		pages = append(pages, appendChecksum(page)...)
+}
+
+// encodeDirectory returns the preamble and the directory.
+func (l layout) encodeDirectory(pageOffsets []protocol.Offset) []byte {
+	preamble := binary.BigEndian.AppendUint32([]byte(magic), l.version)
+	preamble = binary.BigEndian.AppendUint64(preamble, uint64(l.start))
+	preamble = binary.BigEndian.AppendUint64(preamble, uint64(l.end))
+	preamble = binary.BigEndian.AppendUint64(preamble, uint64(l.chunkCount))
+	var directory []byte
+	for _, offset := range pageOffsets {
+		directory = binary.BigEndian.AppendUint64(directory, uint64(offset))
 	}
-	return slices.Concat(appendChecksum(preamble), appendChecksum(directory), pages)
+	return slices.Concat(appendChecksum(preamble), appendChecksum(directory))
+}
+
+func (l layout) encodePage(headers []protocol.ChunkHeader) []byte {
+	page := make([]byte, 0, int64(len(headers))*l.countSlotBytes()+checksumBytes)
+	for _, header := range headers {
+		paddingBytes := int(l.countSlotBytes()) - header.CountEncodedBytes()
+		page = append(protocol.AppendChunkHeader(page, header), make([]byte, paddingBytes)...)
+	}
+	return appendChecksum(page)
 }
 
 func appendChecksum(content []byte) []byte {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,4 +32,16 @@ func TestIndexKeepsTheTimesOfItsChunks(t *testing.T) {
 		}
 		require.Equal(t, headers, decoded)
 	}
+}
+
+// encodeIndex returns everything that precedes the payload.
+func encodeIndex(headers []protocol.ChunkHeader) []byte {
+	format := layout{start: headers[0].Offset, end: headers[len(headers)-1].End(), version: untimedVersion}
+	format.addPage(headers)
+	var pageOffsets []protocol.Offset
+	var pages []byte
+	for page := range slices.Chunk(headers, headersPerPage) {
+		pageOffsets, pages = append(pageOffsets, page[0].Offset), append(pages, format.encodePage(page)...)
+	}
+	return append(format.encodeDirectory(pageOffsets), pages...)
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,7 @@ type s3Transport struct {
 }
 
 func (t s3Transport) RoundTrip(original *http.Request) (*http.Response, error) {
-	request, body := original.Clone(original.Context()), &detachableBody{source: original.Body}
+	request, body := original.Clone(original.Context()), &detachableBody{ctx: original.Context(), source: original.Body}
 	if original.Body != nil {
 		request.Body = body
 	}
@@ -76,6 +77,7 @@ func (t s3Transport) correctSignature(request *http.Request) error {
 // detachableBody has no access to its source after Close, which waits for a Read in progress. An HTTP transport may
 // read a request's body after the reply, whereas the client then rewinds or refills it for a retry or the next part.
 type detachableBody struct {
+	ctx    context.Context
 	mutex  sync.Mutex
 	source io.Reader
 }
@@ -86,6 +88,7 @@ func (b *detachableBody) Read(buffer []byte) (int, error) {
 	if b.source == nil {
 		return 0, http.ErrBodyReadAfterClose
 	}
+	reportProgress(b.ctx) // The transport has written the previous bytes.
 	return b.source.Read(buffer)
 }
 
@@ -99,7 +102,12 @@ func (b *detachableBody) Close() error {
 // responseBody also closes the body of its request. Doing that earlier would abort the response.
 type responseBody struct {
 	io.ReadCloser
-	requestBody io.Closer
+	requestBody *detachableBody
+}
+
+func (b responseBody) Read(buffer []byte) (int, error) {
+	reportProgress(b.requestBody.ctx)
+	return b.ReadCloser.Read(buffer)
 }
 
 func (b responseBody) Close() error { return errors.Join(b.ReadCloser.Close(), b.requestBody.Close()) }
