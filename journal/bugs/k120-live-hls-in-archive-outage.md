@@ -8,3 +8,5 @@
 Rejected: storing both results in descriptors, a format change that would not help stored streams.
 
 **Test.** `TestLiveHLSNeedsOnlyTheBytesOfItsWindow`. **Cost:** during an outage, a node without a cached index may give a lower target duration than the others.
+
+That cost is still open (`TestKnownIssueArchiveOutageKeepsTheTargetDuration`). Only a duration in each descriptor could remove it.

@@ -14,6 +14,7 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/cluster/clock"
 	"github.com/covey-live/baton/internal/core/lease"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
 )
@@ -73,7 +74,9 @@ func TestFullListAcceptsTokensAfterRotationOrExpiry(t *testing.T) {
 	advanceClocks := func(delta time.Duration) {
 		for _, node := range c.Nodes {
 			node.JumpWallClock(delta)
+			node.AdvanceMonotonicClock(delta)
 		}
+		c.RunFor(5 * time.Second) // The nodes take that for a pause.
 	}
 	advanceClocks(time.Hour + expiryMargin - time.Minute)
 	require.ErrorContains(t, c.startRevocations(node, "old", 24*time.Hour, "b")(), "activate a new key")
@@ -92,6 +95,30 @@ func TestOneWrongClockPrunesNothing(t *testing.T) {
 		require.NoError(t, c.startRevocation(c.Nodes[0], "b")())
 		c.requireListsAfter(2*time.Second, append(tokenIDs, "b")...)
 	}
+}
+
+func (c *testCluster) requireRevocationToOutlastFastClocks(restartedNodes []*world.Node) {
+	require.NoError(c.t, c.startRevocation(c.Nodes[0], "a")())
+	for _, node := range c.Nodes {
+		node.JumpWallClock(8 * time.Hour)
+	}
+	for _, node := range restartedNodes {
+		node.Restart()
+	}
+	c.RunFor(10 * time.Second)
+	require.NoError(c.t, c.startRevocation(c.Nodes[0], "b")())
+	c.requireListsAfter(2*time.Second, "a", "b")
+}
+
+func TestStepOfAllClocksPrunesNothing(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireRevocationToOutlastFastClocks(c.Nodes[:4])
+}
+
+func TestKnownIssueClusterThatStartsWithFastClocksPrunesNothing(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1544", "has 1 entries, expected 2")
+	c := newTestCluster(t)
+	c.requireRevocationToOutlastFastClocks(c.Nodes)
 }
 
 type failingClock struct{}

@@ -46,7 +46,7 @@ func (s *Service) startUpdate() {
 	s.clock.ReadBounds(func(bounds clock.Bounds, err error) {
 		u := &update{Service: s}
 		if err == nil {
-			u.cutoff = bounds.Earliest.Add(-expiryMargin).Unix()
+			u.cutoff = bounds.SteadyEarliest.Add(-expiryMargin).Unix()
 		}
 		u.takeBatch()
 		u.writeEntries()

@@ -193,7 +193,7 @@ func (d *delivery) handleSendFailure(event record.Event, cause error) {
 		return
 	}
 	d.node.Clock.ReadBounds(func(bounds clock.Bounds, _ error) {
-		d.expiredBefore = bounds.Earliest.Add(-maxEventAge).UnixMilli()
+		d.expiredBefore = bounds.SteadyEarliest.Add(-maxEventAge).UnixMilli()
 		if event.At < d.expiredBefore {
 			d.runNextStep()
 		} else {

@@ -18,6 +18,7 @@ import (
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
@@ -241,6 +242,14 @@ func TestLiveHLSNeedsOnlyTheBytesOfItsWindow(t *testing.T) {
 	file, err := downloadSegment(t, outageLog{log, log.sealed[0].End}, segments[last])
 	require.NoError(t, err)
 	require.Equal(t, files[last], file)
+}
+
+func TestKnownIssueArchiveOutageKeepsTheTargetDuration(t *testing.T) {
+	knownissue.ExpectFailure(t, "K120", "the target duration depends on the archive")
+	log := new(memoryLog).apply("dK" + strings.Repeat(".", 15) + "|" + strings.Repeat("K...K...K...K...K...|", 20) + "K")
+	_, expected := parsePlaylist(t, buildPlaylist(t, NewService(log), Live))
+	_, actual := parsePlaylist(t, buildPlaylist(t, NewService(outageLog{log, log.sealed[1].Start}), Live))
+	require.Equal(t, expected, actual, "the target duration depends on the archive")
 }
 
 // distantLog takes one second for each listing.

@@ -211,7 +211,7 @@ func TestAnotherNodeDeliversIfTheCoordinatorHasNoRoute(t *testing.T) {
 	`)
 }
 
-func TestEventExpiresOnlyByTheClocksOfSeveralSites(t *testing.T) {
+func TestNoStepOfWallClocksExpiresAnEvent(t *testing.T) {
 	runEventScript(t, `
 		stop-receiver
 		connect b => resumed=0
@@ -220,6 +220,9 @@ func TestEventExpiresOnlyByTheClocksOfSeveralSites(t *testing.T) {
 		run 2m
 		counter baton_events_expired_total => zero
 		jump-clock b c d e by=100h
+		run 2m
+		counter baton_events_expired_total => zero
+		skip-time by=73h
 		counter baton_events_expired_total within=1m => positive
 	`)
 }

@@ -168,6 +168,15 @@ func (s *scriptStep) jumpWallClocks() {
 	}
 }
 
+// skipTime advances both clocks of every node, as a suspension of all machines would.
+func (s *scriptStep) skipTime() {
+	delta := must(time.ParseDuration(s.takeOption("by", "")))
+	for _, node := range s.Nodes {
+		node.JumpWallClock(delta)
+		node.AdvanceMonotonicClock(delta)
+	}
+}
+
 // checkEventTimes fails if a received event is dated outside the run.
 func (s *scriptStep) checkEventTimes() string {
 	for _, event := range s.stream.ListEvents() {

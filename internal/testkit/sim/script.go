@@ -50,6 +50,7 @@ var scriptCommands = map[string]func(*scriptStep) string{
 	"event-times":    (*scriptStep).checkEventTimes,
 	"history-size":   (*scriptStep).checkHistorySize,
 	"jump-clock":     withoutResult((*scriptStep).jumpWallClocks),
+	"skip-time":      withoutResult((*scriptStep).skipTime),
 	"stop-receiver":  withoutResult(func(s *scriptStep) { s.webhooks.requestLossProbability = 1 }),
 	"start-receiver": withoutResult(func(s *scriptStep) { s.webhooks = webhookFaults{} }),
 	"block-receiver": forEachNode(func(s *scriptStep, node *world.Node) { s.webhooks.blockedNodes = append(s.webhooks.blockedNodes, node) }),

@@ -2,10 +2,11 @@
 // because of its age uses it in place of env.Scheduler.WallTime. The package does no I/O.
 //
 // Invariant: each bound is supported by most of the clocks that were read, and by those of at least
-// two sites. No reading is extrapolated, so no monotonic clock affects a bound.
+// two sites. No monotonic clock affects Earliest or Latest, or raises SteadyEarliest above Earliest.
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,9 @@ const (
 type Bounds struct {
 	// Earliest is not after the true time of the callback. Compare a deadline with it.
 	Earliest time.Time
+	// SteadyEarliest is Earliest without the forward steps that running nodes have seen in the last three days, even if
+	// all clocks made them. What deletes state at a calendar time compares that with it.
+	SteadyEarliest time.Time
 	// Latest is not before the true time of the call. Record it as the time of an earlier event.
 	Latest time.Time
 	// estimate is the median of the replies that had one, or the zero value.
@@ -47,6 +51,8 @@ type timeReply struct {
 	UnixMicroseconds int64 `cbor:"1,keyasint"`
 	// EstimateMicroseconds is Estimator.GetTime, or 0 if no other clock has confirmed that.
 	EstimateMicroseconds int64 `cbor:"2,keyasint,omitempty"`
+	// SteadyMicroseconds is the time of the sender's steadyClock, or 0 before release 5.
+	SteadyMicroseconds int64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (*timeRequest) Route() env.Route { return env.Route{Kind: 168} }
@@ -61,13 +67,17 @@ type Service struct {
 	isReading bool
 	// estimator is nil until NewEstimator.
 	estimator *Estimator
+	// steady gets a reading with each request, and so with each round of estimator.
+	steady steadyClock
 }
 
 // NewService registers the message handler.
 func NewService(environment *env.Env, monitor *peers.Monitor) *Service {
 	s := &Service{env: environment, peers: monitor}
+	s.steady.addReading(environment.WallTime(), environment.Now())
 	env.Serve(environment.Router, func(_ env.Sender, _ *timeRequest, respond func(*timeReply)) {
-		reply := &timeReply{UnixMicroseconds: environment.WallTime().UnixMicro()}
+		wallTime := environment.WallTime()
+		reply := &timeReply{UnixMicroseconds: wallTime.UnixMicro(), SteadyMicroseconds: s.steady.addReading(wallTime, environment.Now()).UnixMicro()}
 		if s.estimator != nil && s.estimator.isConfirmed {
 			reply.EstimateMicroseconds = s.estimator.GetTime().UnixMicro()
 		}
@@ -89,13 +99,14 @@ func (s *Service) ReadBounds(done func(Bounds, error)) {
 func (s *Service) startRound() {
 	callers, nodes := s.waiting, s.selectNodes()
 	s.waiting = nil
-	var readings, estimates []int64
+	var readings, steadyReadings, estimates []int64
 	var lastPeerReading reading
 	pendingCount := len(nodes)
 	for _, node := range nodes {
 		env.Call(s.env.Router, node, &timeRequest{}, readTimeout, func(_ env.Sender, reply *timeReply, err error) {
 			if err == nil {
 				readings = append(readings, reply.UnixMicroseconds)
+				steadyReadings = append(steadyReadings, cmp.Or(reply.SteadyMicroseconds, reply.UnixMicroseconds))
 			}
 			if err == nil && node != s.env.Self {
 				lastPeerReading = reading{node, time.UnixMicro(reply.UnixMicroseconds)}
@@ -105,15 +116,16 @@ func (s *Service) startRound() {
 			}
 			pendingCount--
 			if pendingCount == 0 {
-				s.finishRound(callers, readings, estimates, lastPeerReading)
+				s.finishRound(callers, readings, steadyReadings, estimates, lastPeerReading)
 			}
 		})
 	}
 }
 
-func (s *Service) finishRound(callers []func(Bounds, error), readings, estimates []int64, lastPeerReading reading) {
+func (s *Service) finishRound(callers []func(Bounds, error), readings, steadyReadings, estimates []int64, lastPeerReading reading) {
 	bounds, err := computeBounds(readings)
-	bounds.lastPeerReading = lastPeerReading
+	steadyBounds, _ := computeBounds(steadyReadings) // It has the same error.
+	bounds.SteadyEarliest, bounds.lastPeerReading = steadyBounds.Earliest, lastPeerReading
 	slices.Sort(estimates)
 	if len(estimates) > 0 {
 		bounds.estimate = time.UnixMicro(estimates[len(estimates)/2])
