@@ -119,6 +119,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Uploads or deletions of archive objects keep failing. See the node's log.
+      - alert: BatonArchiveObjectMissing
+        expr: baton_archive_missing_objects > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The archive has lost the only copy of a segment, which the node's log names. Restore the object, and check the bucket's lifecycle rules.
       - alert: BatonArchivePrefixConflict
         expr: baton_archive_prefix_conflict == 1
         for: 5m

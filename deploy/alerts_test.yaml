@@ -181,6 +181,14 @@ tests:
         exp_samples: *faulty
   - interval: 1m
     input_series:
+      - {series: 'baton_archive_missing_objects{job="baton", instance="faulty"}', values: 0x8 1x20}
+      - {series: 'baton_archive_missing_objects{job="baton", instance="healthy"}', values: 1x3 0x25}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonArchiveObjectMissing", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: *faulty
+  - interval: 1m
+    input_series:
       - {series: 'baton_archive_prefix_conflict{job="baton", instance="faulty"}', values: 1x30}
       - {series: 'baton_archive_prefix_conflict{job="baton", instance="healthy"}', values: 0x7 1x1 0x20}
     promql_expr_test:

@@ -14,9 +14,9 @@ The counter starts at the calendar time, so earlier segments need no new version
 | Each coordinator waits `max_age` after it first sees a segment | A restart, a wiped disk or the upgrade would start every age again. |
 | A history of clock steps on each node | It does not cover clocks that were behind at the seal, unless times never decrease. One step of ten years would then date all later segments. |
 | Nodes exchange uptimes, and take the largest | A node that ran alone would advance every age when it returns. |
-| Only the counter | A jump of one monotonic clock would delete early. |
+| Only the counter | A fast monotonic clock would delete early. |
 
-**Tests.** `TestNoWallClockAdvancesAnExpiry`, `TestStoppedClusterDelaysOnlyTheExpiriesThatPrecedeTheStop`, `TestRestoredAgeLimitAppliesWithinOneAge`.
+**Tests.** `TestNoWallClockAdvancesAnExpiry`, `TestFastMonotonicClocksAdvanceNoExpiry`, `TestStoppedClusterDelaysOnlyTheExpiriesThatPrecedeTheStop`, `TestRestoredAgeLimitAppliesWithinOneAge`.
 The simulator's oracle no longer suspends its check at the second wrong clock. It then only allows for the jumps of monotonic clocks.
 
 **Cost.** With `max_age`: one swap per step, which is 1/512 of it and between 0.5 s and a minute, and one quorum read per batch of confirmations.

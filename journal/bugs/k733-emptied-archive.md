@@ -19,4 +19,17 @@ releases need not take part. The archive's sweep removes an upload that races wi
 
 **Cost.** Two billed requests per retained segment and day. A lifecycle rule that expires objects before retention does now causes new uploads.
 
-**Limit.** The backlog does not count a lost object, and one without local copies cannot be restored.
+**Limit.** An object without local copies cannot be restored.
+
+**A second case,** found by a tester (a model) on real processes: nothing looked for an object that was the only copy, so only a failed read showed its loss.
+Each coordinator now sends HEAD for those of its shards after a start and daily, at up to 10 per second. After `NoSuchKey` it reads the record from a
+quorum, and counts a retained segment in `baton_archive_missing_objects`, which has an alert, and as under-replicated. The counts are stored, and an error lowers none.
+They delay no change of membership, since no node can repair them.
+
+| Other option | Why not |
+|---|---|
+| Lookups in the scan of a shard | The count after a fault would wait for hours of lookups. |
+| A listing of the prefix | It is ordered by stream, and each shard has a part of the streams. A listing per stream costs 12 times a HEAD on S3, so it pays only for long ones. |
+
+Tests: `TestMissingOnlyCopyIsCountedUntilItReturnsOrIsDeleted`, `TestUnreachableArchiveHasNoMissingObject`, `TestObjectAuditSendsOneLookupPerObjectAndInterval`, and every seed of the
+simulator with an archive removes an object. Cost: one billed request per such object and day, and per start. A pass of over 864,000 objects per node takes more than a day.

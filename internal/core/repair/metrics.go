@@ -12,6 +12,7 @@ var (
 	laggingGauge         = &env.Metric{Name: "baton_lagging_segments", Help: "The part of baton_under_replicated_segments whose third copy only lagged at a recent seal. NaN if the count is incomplete."}
 	archiveSegmentsGauge = &env.Metric{Name: "baton_archive_backlog_segments", Help: "Sealed segments that this node coordinates and that are not archived."}
 	archiveBytesGauge    = &env.Metric{Name: "baton_archive_backlog_bytes", Help: "Payload bytes of baton_archive_backlog_segments."}
+	missingObjectsGauge  = &env.Metric{Name: "baton_archive_missing_objects", Help: "Segments that this node coordinates, and whose only copy the archive has lost."}
 	foreignPrefixGauge   = &env.Metric{Name: "baton_archive_prefix_conflict", Help: "1 while this node uploads and deletes nothing, because the archive prefix belongs to another cluster."}
 	uncountedShardsGauge = &env.Metric{Name: "baton_uncounted_shards", Help: "Shards that this node coordinates and has not scanned since the last change of a node."}
 	scrubProgressGauge   = &env.Metric{Name: "baton_scrub_progress_ratio", Help: "Fraction of the local segments that the current scrub pass has read."}
@@ -25,7 +26,7 @@ var (
 	deletedCopiesCounter    = &env.Metric{Name: "baton_deleted_copies_total", Help: "Abandoned, superseded, archived or trimmed copies that this node deleted."}
 	trimmedBytesCounter     = &env.Metric{Name: "baton_retention_trimmed_bytes_total", Help: "Payload bytes that this node trimmed from streams under the retention policy."}
 	archivedBytesCounter    = &env.Metric{Name: "baton_archived_bytes_total", Help: "Payload bytes that this node verified in the archive."}
-	archiveFailuresCounter  = &env.Metric{Name: "baton_archive_failures_total", Help: "Uploads, listings and deletions of archive objects that failed."}
+	archiveFailuresCounter  = &env.Metric{Name: "baton_archive_failures_total", Help: "Uploads, lookups, listings and deletions of archive objects that failed."}
 	scrubbedBytesCounter    = &env.Metric{Name: "baton_scrubbed_bytes_total", Help: "Payload bytes that the scrubber verified."}
 	scrubErrorsCounter      = &env.Metric{Name: "baton_scrub_errors_total", Help: "Copies that the scrubber found corrupt or unreadable."}
 )
@@ -65,6 +66,7 @@ func (b *backlogCounter) exportBacklog() {
 	export(underReplicatedGauge, total.UnderReplicatedSegments)
 	export(laggingGauge, total.LaggingSegments)
 	export(archiveSegmentsGauge, total.UnarchivedSegments)
+	export(missingObjectsGauge, total.MissingObjects)
 	export(archiveBytesGauge, total.UnarchivedBytes)
 	b.env.Metrics.Set(uncountedShardsGauge, float64(uncountedCount))
 }

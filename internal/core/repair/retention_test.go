@@ -89,6 +89,18 @@ func TestNoWallClockAdvancesAnExpiry(t *testing.T) {
 	}
 }
 
+func TestFastMonotonicClocksAdvanceNoExpiry(t *testing.T) {
+	c := newCluster(t, withMaxAge(maxAge))
+	c.addHistory(history.Streams{Count: 1, IsUnconfirmed: true}) // Its seal time is an hour early.
+	for deadline := c.Now() + maxAge - time.Minute; c.Now() < deadline; c.RunFor(100 * time.Millisecond) {
+		for _, node := range c.Nodes {
+			node.AdvanceMonotonicClock(100 * time.Millisecond)
+		}
+	}
+	require.Equal(t, 3, c.countStoredCopies())
+	c.waitForStoredCopies(0)
+}
+
 func TestStoppedClusterDelaysOnlyTheExpiriesThatPrecedeTheStop(t *testing.T) {
 	c := newAuditedCluster(t, 1, withMaxAge(maxAge))
 	for _, node := range c.Nodes {

@@ -62,6 +62,7 @@ func Run(seed uint64, trace io.Writer) (counters map[string]int, err error) {
 		for _, stream := range s.streams {
 			s.auditRemainders(s.drawClientNode(), stream.Stream)
 		}
+		s.checkMissingObject()
 		if seed%singleFaultInterval == 0 {
 			runSingleFault(seed, trace)
 			s.oracle.Counters["single_faults"]++

@@ -22,12 +22,23 @@ type Store struct {
 	// OwnUploads has the objects whose metadata names the simulated cluster.
 	OwnUploads env.OrderedMap[record.SegmentKey, bool]
 	Markers    repair.OwnerMarkers
+	// RemovedKey names an object that requests do not find until its next upload. It stays in Objects for an oracle.
+	RemovedKey record.SegmentKey
 	// IsUnavailable makes every request fail.
 	IsUnavailable bool
 	// UploadDuration is the time between reading a segment and storing its object.
 	UploadDuration time.Duration
 	// UploadCount is the number of uploads that have read their segment.
 	UploadCount int
+	// LookupCount is the number of answers of HasObject.
+	LookupCount int
+}
+
+func (s *Store) findObject(key record.SegmentKey) (chunks []protocol.Chunk, found bool) {
+	if key == s.RemovedKey {
+		return nil, false
+	}
+	return s.Objects.Get(key)
 }
 
 // NewArchive returns the archive of one boot of a node.
@@ -65,6 +76,9 @@ func (a *archive) Upload(stream string, sealed record.Descriptor, done func(erro
 			}
 			a.Objects.Set(key, chunks)
 			a.OwnUploads.Set(key, true)
+			if key == a.RemovedKey {
+				a.RemovedKey = record.SegmentKey{}
+			}
 			return nil
 		}, done)
 	})
@@ -73,7 +87,8 @@ func (a *archive) Upload(stream string, sealed record.Descriptor, done func(erro
 func (a *archive) HasObject(stream string, sealed record.Descriptor, done func(bool, error)) {
 	exists := false
 	a.startRequest(func() error {
-		_, exists = a.Objects.Get(record.SegmentKey{Stream: stream, ID: sealed.ID})
+		a.LookupCount++
+		_, exists = a.findObject(record.SegmentKey{Stream: stream, ID: sealed.ID})
 		return nil
 	}, func(err error) { done(exists, err) })
 }
@@ -88,7 +103,7 @@ func (a *archive) Delete(stream string, sealed record.Descriptor, done func(erro
 func (a *archive) Read(source read.SegmentRange, maxBytes int, done func([]protocol.Chunk, error)) (cancel func()) {
 	var chunks []protocol.Chunk
 	a.startRequest(func() error {
-		object, _ := a.Objects.Get(source.GetKey())
+		object, _ := a.findObject(source.GetKey())
 		for _, chunk := range object {
 			if chunk.End() > source.From && chunk.Offset < source.End && maxBytes > 0 {
 				chunks, maxBytes = append(chunks, chunk), maxBytes-len(chunk.Payload)

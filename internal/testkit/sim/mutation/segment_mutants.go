@@ -214,11 +214,26 @@ var segmentMutants = []Mutant{
 	},
 	{
 		Name: "S7 several sites support the current time", File: "core/repair/trim.go", Test: "core/repair.TestOneWrongClockNeitherAdvancesNorPreventsAnExpiry",
-		Original:    "done(bounds.Earliest, err)",
-		Replacement: "done(c.env.WallTime(), err)",
+		Original:    "Calendar: bounds.Earliest",
+		Replacement: "Calendar: c.env.WallTime()",
 	},
 	{
-		Name: "S7 several sites support the start of the age", File: "core/repair/retention/retention.go", Test: "core/repair.TestDescriptorWithOnlyASealTimeIsRetainedAfterThatClockIsCorrected",
+		Name: "S7 the age has elapsed", File: "core/repair/retention/retention.go", Test: "core/repair.TestNoWallClockAdvancesAnExpiry",
+		Original:    "max(byCalendar, byUptime, 0)",
+		Replacement: "max(byCalendar, 0*byUptime)",
+	},
+	{
+		Name: "S7 the prefix has one owner", File: "core/repair/prefix_owner.go", Test: "core/repair.TestClusterChangesNothingUnderAForeignPrefix",
+		Original:    "g.finishCheck(conflict)\n\t\tcase markers.HasOwnMarker:",
+		Replacement: "g.finishCheck(nil)\n\t\tcase markers.HasOwnMarker:",
+	},
+	{
+		Name: "S7 this cluster has uploaded the object", File: "core/repair/objects.go", Test: "core/repair.TestOwnerOfASharedPrefixDeletesOnlyItsOwnObjects",
+		Original:    " || !isOwn",
+		Replacement: "",
+	},
+	{
+		Name: "S7 several sites support the start of the age", File: "core/repair/retention/retention.go", Test: "core/repair.TestFastMonotonicClocksAdvanceNoExpiry",
 		Original:    "time.UnixMilli(sealed.ConfirmedAt)",
 		Replacement: "time.UnixMilli(sealed.SealedAt)",
 	},

@@ -121,3 +121,10 @@ func (o *Oracle) hasDescriptor(key record.SegmentKey) bool {
 	}
 	return false
 }
+
+// IsRetained reports whether the latest record of its stream retains a sealed segment.
+func (o *Oracle) IsRetained(key record.SegmentKey) bool {
+	return slices.ContainsFunc(o.streams, func(s *Stream) bool {
+		return s.Name == key.Stream && slices.ContainsFunc(s.listSealedSegments(s.GetRecord()), func(sealed *record.Descriptor) bool { return sealed.ID == key.ID })
+	})
+}
