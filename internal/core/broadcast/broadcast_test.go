@@ -129,7 +129,10 @@ func TestStreamWithoutAHistoryIsIndexedAndDatedByItsFirstSegment(t *testing.T) {
 		require.NoError(t, err)
 		node.Run(func() { node.Registers.Write([]env.KeyValue{{Key: "map", Value: storedMap}}, func(error) {}) })
 		c.RunFor(time.Second)
-		node.Restart()
+		node.Crash()
+	}
+	for _, node := range c.Nodes { // An upgrade from that release stops all nodes.
+		node.Start()
 	}
 	c.RunFor(time.Second)
 	expected := []broadcast.Listed{{Stream: "news", Broadcast: record.Broadcast{End: 200, StartedAt: 9000, EndedAt: 9000}}}
