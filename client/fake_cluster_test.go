@@ -42,6 +42,7 @@ type fakeCluster struct {
 	lastSession int
 	attempt     uint32
 	isEnded     bool
+	isTimedOut  bool
 	// endedSession was ended by an operator's request, at endOffset.
 	endedSession int
 	endOffset    *protocol.Offset

@@ -209,7 +209,8 @@ func (n *fakeNode) applyHello(socket *fakeSocket, hello *protocol.Hello) []proto
 		return []protocol.Frame{&protocol.Session{RedirectTo: n.redirectTo}}
 	case session == 0:
 		c.lastSession++
-		return []protocol.Frame{&protocol.Session{ResumeToken: strconv.Itoa(c.lastSession)}}
+		latest := protocol.LatestSession{Epoch: protocol.Epoch(c.session), IsEnded: c.isEnded || c.session != 0 && c.session == c.endedSession, IsTimedOut: c.isTimedOut}
+		return []protocol.Frame{&protocol.Session{ResumeToken: strconv.Itoa(c.lastSession), Latest: latest}}
 	case session < c.session:
 		return []protocol.Frame{createRefusal(protocol.CodeSessionReplaced)}
 	case session == c.endedSession:
@@ -218,11 +219,11 @@ func (n *fakeNode) applyHello(socket *fakeSocket, hello *protocol.Hello) []proto
 		return []protocol.Frame{createRefusal(protocol.CodeStaleAttempt)}
 	}
 	c.isEnded = c.isEnded && session == c.session
-	c.session, c.attempt = session, hello.Attempt
+	c.session, c.attempt, c.isTimedOut = session, hello.Attempt, false
 	n.attempt = &fakeAttempt{session: session, number: hello.Attempt, connections: []*fakeSocket{socket}, reportedOffset: c.getEnd(), endOffset: math.MaxUint64}
 	n.attempt.assembler.SkipTo(c.getEnd())
 	socket.attempt = n.attempt
-	replies := []protocol.Frame{&protocol.Resume{ResumeToken: hello.ResumeToken, Node: n.name, CommittedOffset: c.getEnd()}, n.attempt.createReceipt()}
+	replies := []protocol.Frame{&protocol.Resume{ResumeToken: hello.ResumeToken, Node: n.name, Epoch: protocol.Epoch(session), CommittedOffset: c.getEnd()}, n.attempt.createReceipt()}
 	if c.isEnded {
 		replies = append(replies, &protocol.Ended{EndOffset: c.getEnd()})
 	}

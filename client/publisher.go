@@ -93,6 +93,8 @@ type Publisher struct {
 	isRecovering bool
 	// sessionFinishedAt is when the last byte of a recovered session was acked that can take no more.
 	sessionFinishedAt time.Time
+	// hasCheckedBroadcast is set by checkBroadcast, for one session of a predecessor.
+	hasCheckedBroadcast bool
 	// hasContinuousInput is set by ExpectContinuousInput. activeAt is the time of that call or of the last ack.
 	hasContinuousInput bool
 	activeAt           time.Time

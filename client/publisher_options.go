@@ -25,7 +25,8 @@ type PublisherOptions struct {
 	Input *io.SectionReader
 	// StateDirectory, if set, gets a spool of this Publisher alone, for which no send waits. Any number may share it.
 	// Close exports what is unacked. After a crash, the next Publisher of the stream with one of the same Config.Servers
-	// delivers it before its own input, or exports it. A power loss erases about the last 2 s. If the directory
+	// delivers it before its own input if its broadcast is still open, and otherwise exports it. With LiveFirst, it
+	// exports what is left after that input has waited for 2 s. A power loss erases about the last 2 s. If the directory
 	// cannot be written at the start, a MaxBufferBytes that is not 0 applies to memory. With SpoolDirectory or Input,
 	// the Publisher only reports what earlier ones have left there.
 	StateDirectory string
@@ -63,6 +64,8 @@ type PublisherOptions struct {
 	hooks clienthooks.Hooks
 	// isPredecessor marks a Publisher that only delivers its spool.
 	isPredecessor bool
+	// previousEpoch is that in which the predecessor before this one has delivered its spool.
+	previousEpoch protocol.Epoch
 }
 
 func init() {

@@ -12,7 +12,7 @@ const successionTimeout = 10 * time.Second
 var errNoInput = errors.New("the publisher has no input yet")
 
 // needsSession is false while a Hello with a resume token could replace another publisher for nothing. A
-// Publisher that has just finished a recovered session keeps the stream, so that it can end it. It requires the mutex.
+// Publisher that has just finished the session of its spool directory keeps the stream, so that it can end it. It requires the mutex.
 func (p *Publisher) needsSession() bool {
 	return p.session.HasResumed || p.countUnackedBytes() > 0 || !p.options.isPredecessor && time.Since(p.sessionFinishedAt) < successionTimeout
 }

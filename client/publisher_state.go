@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/client/internal/spool"
-	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -17,8 +15,6 @@ const (
 	maxSpoolWait = 5 * time.Millisecond
 	// stateDiskTimeout is how long a start waits for each write to the state directory, and orphanListTimeout for its reads.
 	stateDiskTimeout, orphanListTimeout = 500 * time.Millisecond, 2 * time.Second
-	// maxUnsentAge is the default timeout of a broadcast. An older backlog that never had a session would start an unexpected one.
-	maxUnsentAge = 10 * time.Minute
 	// maxOrphanNotices limits the warnings about the files of earlier runs.
 	maxOrphanNotices = 10
 )
@@ -59,18 +55,27 @@ func (p *Publisher) finalizeWriteBehind() error {
 }
 
 // recoverOrphans delivers the backlogs that killed publishers of the stream have left in the state directory,
-// oldest first, and names all other files of earlier runs. Exports continue after its return.
+// oldest first, and names all other files of earlier runs. Exports and the listing of other streams continue after its return.
 func (p *Publisher) recoverOrphans() {
 	if p.options.StateDirectory == "" {
 		return
 	}
-	listed := make(chan []spool.Orphan, 1)
+	listed, isLate := make(chan []spool.Orphan), make(chan struct{})
 	p.workers.Go(func() {
 		ownDirectory := ""
 		if p.writeBehind != nil {
 			ownDirectory = p.writeBehind.GetDirectory()
 		}
-		listed <- spool.ListOrphans(p.syncs.GetFileSystem(), p.options.StateDirectory, p.stream, ownDirectory)
+		listOrphans := func(isSameStream bool) []spool.Orphan {
+			return spool.ListOrphans(p.syncs.GetFileSystem(), p.options.StateDirectory, p.stream, ownDirectory, isSameStream)
+		}
+		orphans := listOrphans(true)
+		select {
+		case listed <- orphans:
+			orphans = slices.DeleteFunc(slices.Clone(orphans), p.isOwnBacklog)
+		case <-isLate:
+		}
+		p.reportOrphans(append(orphans, listOrphans(false)...))
 	})
 	var timeout time.Duration
 	if p.writeBehind != nil {
@@ -78,22 +83,18 @@ func (p *Publisher) recoverOrphans() {
 	}
 	select {
 	case orphans := <-listed:
-		isOwn := func(orphan spool.Orphan) bool {
-			return p.writeBehind != nil && orphan.UnackedBytes > 0 && orphan.HasSameTarget(p.getOrigin())
-		}
-		p.reportOrphans(slices.DeleteFunc(slices.Clone(orphans), isOwn))
-		for _, orphan := range orphans {
-			if isOwn(orphan) {
-				p.recoverOrphan(orphan)
-			}
-		}
+		p.deliverOrphans(orphans)
 	case <-time.After(timeout): // They cannot be delivered behind newer input.
-		p.workers.Go(func() { p.reportOrphans(<-listed) })
+		close(isLate)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isRecovering = false
 	p.wakeWaiters()
+}
+
+func (p *Publisher) isOwnBacklog(orphan spool.Orphan) bool {
+	return p.writeBehind != nil && orphan.UnackedBytes > 0 && orphan.HasSameTarget(p.getOrigin())
 }
 
 // reportOrphans names those of the Publisher's stream first, and the newest first.
@@ -124,58 +125,4 @@ func describeOrphan(orphan spool.Orphan) string {
 		state = fmt.Sprintf("a spool that cannot resume (%v)", orphan.Error)
 	}
 	return fmt.Sprintf("an earlier run for stream %q at %q has left %s; to get its bytes, run: baton spool export %s", orphan.Stream, strings.Join(orphan.Servers, ","), state, orphan.Directory)
-}
-
-// recoverOrphan returns once the orphan is delivered, or cannot be. It then exports the rest in the background.
-func (p *Publisher) recoverOrphan(orphan spool.Orphan) {
-	var predecessor *Publisher
-	err := cmp.Or(orphan.Error, p.Err())
-	if err == nil && !orphan.HasResumed && time.Since(orphan.WrittenAt).Abs() > maxUnsentAge {
-		err = fmt.Errorf("it has no session, and is older than %v", maxUnsentAge)
-	}
-	if err == nil {
-		p.options.OnWarning(fmt.Sprintf("delivering %d unacked bytes of an earlier run from %s before the new input", orphan.UnackedBytes, orphan.Directory))
-		predecessor, err = newPublisher(p.config, p.stream, p.getPredecessorOptions(orphan.Directory), p.syncs.GetFileSystem())
-	}
-	if err == nil {
-		err = p.waitForPredecessor(predecessor)
-	}
-	p.workers.Go(func() {
-		var closeError error
-		if predecessor != nil {
-			closeError = predecessor.Close()
-		}
-		exportError := errors.Join(closeError, describeExport(spool.ExportOrphan(p.syncs.GetFileSystem(), orphan.Directory)))
-		if exportError != nil {
-			p.options.OnWarning(fmt.Sprintf("the backlog of an earlier run was not delivered (%v): %v", err, exportError))
-		}
-	})
-}
-
-func (p *Publisher) getPredecessorOptions(directory string) PublisherOptions {
-	return PublisherOptions{
-		SpoolDirectory: directory, IsLive: p.options.IsLive, LiveFirst: p.options.LiveFirst, OnDisconnect: p.options.OnDisconnect, isPredecessor: true,
-		OnAck: func(protocol.Offset) {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.stalledSince = time.Now()
-		},
-	}
-}
-
-// waitForPredecessor returns once predecessor has stopped, and an error if it still has unacked bytes.
-func (p *Publisher) waitForPredecessor(predecessor *Publisher) error {
-	p.predecessor.Store(predecessor)
-	err := predecessor.Flush(p.ctx)
-	predecessor.stop(ErrClosed)
-	predecessor.workers.Wait()
-	final := predecessor.GetStatus()
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.predecessor.Store(nil)
-	p.status.AckedBytes += final.AckedBytes
-	if err == nil {
-		p.sessionFinishedAt = time.Now()
-	}
-	return err
 }

@@ -95,6 +95,7 @@ func (p *Publisher) updateSendablePosition() {
 
 func (p *Publisher) resetSession() {
 	p.session.Reset()
+	p.hasCheckedBroadcast = false
 	if p.planner != nil {
 		p.planner.ResetSession()
 	}

@@ -67,7 +67,7 @@ func TestFirstListedNodeWinsOverANearerOne(t *testing.T) {
 		commitText(t, publisher, "a")
 		cluster.nodes[0].resetConnections()
 		commitText(t, publisher, "b")
-		require.Equal(t, ResumeEvent{Node: "0", Endpoint: Endpoint{URL: "http://server0.invalid"}, Offset: 1, Attempt: 2}, publisher.GetStatus().LastResume)
+		require.Equal(t, ResumeEvent{Node: "0", Endpoint: Endpoint{URL: "http://server0.invalid"}, Epoch: 1, Offset: 1, Attempt: 2}, publisher.GetStatus().LastResume)
 	})
 }
 

@@ -140,6 +140,7 @@ func TestEveryStopKeepsTheBacklog(t *testing.T) {
 	}
 }
 
+// A backlog that continues no session is exported. Every other one must be in the stream.
 func TestRandomCrashesStoreEveryByteOnce(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
@@ -157,23 +158,34 @@ func TestRandomCrashesStoreEveryByteOnce(t *testing.T) {
 				}
 				time.Sleep(time.Millisecond)
 				directory = crashRun(t, run)
+				for _, line := range strings.Split(run.warnings, "\n") {
+					if strings.Contains(line, "was not delivered") && !strings.Contains(line, ErrClosed.Error()) {
+						require.Contains(t, line, "it has no session", "seed=%d", seed)
+					}
+				}
 			}
 			cluster.setMode(1, modeLive)
 			cluster.runLocked(func() { cluster.isWithholdingAcks = false })
-			cluster.startInStateDirectory(directory).finishWithText(t, "z")
+			last := cluster.startInStateDirectory(directory)
+			last.finishWithText(t, "z")
+			for path, exported := range readRunExports(t, directory) {
+				require.Contains(t, expected, exported, "seed=%d", seed)
+				require.Contains(t, last.warnings, path, "seed=%d", seed)
+				expected = strings.Replace(expected, exported, "", 1)
+			}
 			require.Equal(t, expected+"z", cluster.readLog(), "seed=%d", seed)
-			requireEmptyDirectory(t, directory)
+			require.Empty(t, listRunFiles(t, directory, "*.chunks"))
 		})
 	}
 }
 
-func TestRunWithoutInputDeliversTheBacklogAndEndsTheStream(t *testing.T) {
+func TestRunWithoutInputDeliversTheBacklogAndEndsNothing(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		run := cluster.startInStateDirectory(cluster.leaveBacklog())
-		time.Sleep(time.Hour)
-		require.Equal(t, "ab", cluster.readLog())
+		run := cluster.startInStateDirectory(cluster.leaveTwoBacklogs())
 		run.finishWithText(t, "")
-		require.True(t, cluster.isEnded)
+		require.Equal(t, "abc", cluster.readLog())
+		require.False(t, cluster.isEnded)
+		requireEmptyDirectory(t, run.options.StateDirectory)
 	})
 }
 
@@ -191,6 +203,8 @@ func TestBacklogThatCannotResumeIsExportedAndStopsNoStart(t *testing.T) {
 	}{
 		"ended":         {func(c *fakeCluster, _ string) { c.runLocked(func() { c.endedSession = c.session }) }, "b"},
 		"replaced":      {func(c *fakeCluster, _ string) { c.runLocked(func() { c.lastSession++; c.session = c.lastSession }) }, "b"},
+		"timed out":     {func(c *fakeCluster, _ string) { c.runLocked(func() { c.isTimedOut = true }) }, "b"},
+		"old":           {func(*fakeCluster, string) { time.Sleep(maxOrphanAge + time.Second) }, "b"},
 		"stale attempt": {func(c *fakeCluster, _ string) { c.runLocked(func() { c.attempt = 1 << 20 }) }, "b"},
 		"manifest":      {damageFile("session.*"), "ab"},
 		"watermark":     {damageFile(spool.WatermarkFileName), "b"},
@@ -214,13 +228,12 @@ func TestBacklogThatCannotResumeIsExportedAndStopsNoStart(t *testing.T) {
 	}
 }
 
-func TestOldBacklogWithoutASessionIsExported(t *testing.T) {
+func TestBacklogWithoutASessionIsExported(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		cluster.setMode(1, modeRefusing)
 		run := cluster.startInStateDirectory(t.TempDir())
 		writeText(t, run.Publisher, "a")
 		directory := crashRun(t, run)
-		time.Sleep(maxUnsentAge + time.Second)
 		cluster.setMode(1, modeLive)
 		run = cluster.startInStateDirectory(directory)
 		run.finishWithText(t, "b")

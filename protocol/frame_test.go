@@ -21,7 +21,7 @@ func createSampleChunk() *Chunk {
 
 func createSampleFrames() []Frame {
 	return append(createSampleUplinkFrames(),
-		&Hello{}, &Hello{"token", 2, 500, 7000, []WriteTime{{Distance: 0, AgeMilliseconds: 1500}}, true, true, true, true}, &Report{Uplink{9, 8, []UplinkPath{{"wwan0", 4, 60, 3e6, true}}}, 500, []WriteTime{{7, 1500, true}}, 1500, true, true}, &Session{"token", "https://b.example"}, &Resume{"token", "ams/1", 3, 900, "https://ams.example", true}, createSampleChunk(), &Ack{1 << 40}, &Open{"news", "token"}, &Opened{"west"},
+		&Hello{}, &Hello{"token", 2, 500, 7000, []WriteTime{{Distance: 0, AgeMilliseconds: 1500}}, true, true, true, true}, &Report{Uplink{9, 8, []UplinkPath{{"wwan0", 4, 60, 3e6, true}}}, 500, []WriteTime{{7, 1500, true}}, 1500, true, true}, &Session{"token", "https://b.example", LatestSession{7, true, true}}, &Resume{"token", "ams/1", 3, 900, "https://ams.example", true}, createSampleChunk(), &Ack{1 << 40}, &Open{"news", "token"}, &Opened{"west"},
 		&Heartbeat{}, &End{}, &Ended{1200}, &Drain{[]string{"https://fra.example"}}, &Authorize{"token"}, &LiveStatus{900, 2000, []OffsetRange{{1500, 2000}}, 1},
 		&Advice{"ams/1", "https://b.example", true, "https://c.example", true, 7}, &Watch{"ams/1", 2}, &Notice{OwnerSilent, 2, "https://c.example"},
 		NewRefuse(Errorf(CodeNoQuorum, "no majority")), NewRefuse(errors.New("other failure")),

@@ -55,8 +55,9 @@ The directory remembers its last finished file, so a repetition of that upload s
 
 Without a spool directory, any input but a file is kept in the user's state directory until it is
 acked. An exit moves the rest to a file, and names it. After a crash, the next run for the stream
-delivers the rest first, or names its file. If the buffer is full, the input is paused. If an
-encoder of --listen then drops input, the command says how much, and exits with status 1.
+delivers the rest first if its broadcast is still open, and otherwise moves it to a file.
+If the buffer is full, the input is paused. If an encoder of --listen then drops input, the
+command says how much, and exits with status 1.
 
 While the uplink is too slow for a live input, the command warns, and recommends a bitrate.`,
 		Example: `  ffmpeg -re -i input.mp4 -c copy -f mpegts - | baton publish news
@@ -122,11 +123,14 @@ func runPublish(command *cobra.Command, stream string, flags *publishFlags) erro
 	if err != nil {
 		return fmt.Errorf("publish stream %q (acked_offset=%d, unacked_bytes=%d): %w", stream, status.AckedOffset, status.UnackedBytes, err)
 	}
-	if status.LastResume == (client.ResumeEvent{}) {
+	switch ackedSize := humanize.Bytes(uint64(status.AckedBytes)); {
+	case status.LastResume != client.ResumeEvent{}:
+		fmt.Fprintf(command.ErrOrStderr(), "ended %s at offset %d; %s acked\n", stream, status.AckedOffset, ackedSize)
+	case status.AckedBytes > 0:
+		fmt.Fprintf(command.ErrOrStderr(), "there was no input, so %s is not ended; %s of an earlier run acked\n", stream, ackedSize)
+	default:
 		fmt.Fprintf(command.ErrOrStderr(), "there was no input, so %s is unchanged\n", stream)
-		return nil
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "ended %s at offset %d; %s acked\n", stream, status.AckedOffset, humanize.Bytes(uint64(status.AckedBytes)))
 	return nil
 }
 

@@ -1,11 +1,13 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // Export has the fields of client.SpoolExport, which documents them.
@@ -66,7 +68,10 @@ func (e *exporter) exportFiles() error {
 	for index := max(e.findFile(e.next), 0); index < len(e.fileStarts) && err == nil; index++ {
 		err = e.exportFile(index)
 	}
-	err = errors.Join(err, e.closeOutput(), e.files.syncDirectory(e.directory))
+	err = errors.Join(err, e.closeOutput())
+	if err == nil {
+		err = e.renameOutputs()
+	}
 	if err != nil {
 		for _, path := range e.result.Paths {
 			err = errors.Join(err, e.files.Remove(path))
@@ -85,6 +90,33 @@ func (e *exporter) exportFiles() error {
 		e.result.DamagedPaths = append(e.result.DamagedPaths, path)
 	}
 	return e.SaveSession(Session{AckedPosition: e.end})
+}
+
+// renameOutputs gives the complete files their names, durably.
+func (e *exporter) renameOutputs() error {
+	for index, partialPath := range e.result.Paths {
+		path := strings.TrimSuffix(partialPath, partialSuffix)
+		err := e.files.renameFile(partialPath, path)
+		if err != nil {
+			return err
+		}
+		e.result.Paths[index] = path
+		e.output, err = e.files.openFile(path, os.O_WRONLY) // DeferredSyncs syncs a directory at once only with such a file.
+		err = cmp.Or(err, e.closeOutput())
+		if err != nil {
+			return err
+		}
+	}
+	return e.files.syncDirectory(e.directory)
+}
+
+// removePartialExports deletes the files of an interrupted export, whose bytes are all still in the spool.
+func (s *Spool) removePartialExports() {
+	for _, path := range listExports(s.directory) {
+		if strings.HasSuffix(path, partialSuffix) {
+			_ = s.files.Remove(path) // The next process tries again.
+		}
+	}
 }
 
 // exportFile treats a read error as damage: the file is kept, and the later ones are exported.
@@ -119,7 +151,7 @@ func (e *exporter) exportRecord(record chunkRecord) (err error) {
 			return closeErr
 		}
 		offset := e.session.AckedOffset + (record.Offset - e.session.AckedPosition)
-		e.output, err = os.CreateTemp(e.directory, fmt.Sprintf(exportPrefix+"%d-*.bin", offset))
+		e.output, err = os.CreateTemp(e.directory, fmt.Sprintf(exportPrefix+"%d-*.bin"+partialSuffix, offset))
 		if err != nil {
 			return err
 		}

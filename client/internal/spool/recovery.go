@@ -44,6 +44,7 @@ func openWithLockTimeout(files FileSystem, directory, stream string, input *io.S
 }
 
 func (s *Spool) recoverState(input *io.SectionReader) (err error) {
+	s.removePartialExports()
 	s.fileStarts, err = listChunkFiles(s.directory)
 	if err != nil {
 		return err
@@ -164,7 +165,6 @@ func (s *Spool) recoverLastFile() error {
 			break
 		}
 		validEnd, s.end, s.writeFileBytes = record.End(), max(s.end, record.End()), index+record.getSize()
-		s.recoveredWriteTime = time.UnixMilli(record.Time)
 	}
 	if isUnreadable { // No record proves where the file ends, so it has at least one more byte.
 		s.end = max(s.end, validEnd+1)

@@ -28,6 +28,7 @@ import (
 //	times                 write times of version 3; ignored
 //	POSITION.chunks       chunkRecords, the first of which starts at the 20-digit POSITION
 //	unacked-*, damaged-*  the files of an Export; only the user deletes them
+//	unacked-*.partial     a file that an Export is writing; the next process deletes it
 //
 // Invariants:
 //   - A chunk is synced before it is sent, unless the manifest has HasUnspooledChunks or is missing.
@@ -45,6 +46,7 @@ const (
 	timesFileName     = "times"
 	chunkFileFormat   = "%020d.chunks"
 	exportPrefix      = "unacked-"
+	partialSuffix     = ".partial"
 	damagedPrefix     = "damaged-"
 	// ChunkFileBytes is the size at which the next file starts: 5.6 s of a 6 Mbps stream.
 	ChunkFileBytes = 4 << 20
@@ -58,6 +60,8 @@ type Spool struct {
 	files                   FileSystem
 	directory, stream       string
 	lockFile, watermarkFile *os.File
+	// runLockFile is set by createRunSpool.
+	runLockFile *os.File
 	// ackedFile belongs to WriteAckedFile.
 	ackedFile *os.File
 	// MetadataError, if set, allows only ExportAndClose.
@@ -68,9 +72,6 @@ type Spool struct {
 
 	// HasGap reports that the previous process stopped with HasUnspooledChunks.
 	HasGap bool
-
-	// recoveredWriteTime is that of the last record of an earlier process.
-	recoveredWriteTime time.Time
 
 	// writeFileBytes belongs to AppendChunk.
 	writeFileBytes int64
@@ -369,6 +370,9 @@ func (s *Spool) CloseFiles() {
 		_ = file.Close() // It may be nil or closed. Only a sync reports durability.
 	}
 	_ = closeLockedFile(s.lockFile) // The lock ends with the process at the latest.
+	if s.runLockFile != nil {
+		_ = closeLockedFile(s.runLockFile)
+	}
 }
 
 func (s *Spool) getPath(name string) string { return filepath.Join(s.directory, name) }

@@ -13,11 +13,13 @@ import (
 )
 
 // A state directory has one spool directory per run of a publisher, named STREAM.RANDOM. Each also holds
-// originFileName, which is written once the directory is locked.
+// runLockFileName, which only that run locks, and originFileName, which is written once both locks are held.
 const (
-	originFileName = "origin.json"
+	originFileName, runLockFileName = "origin.json", "run.lock"
 	// exitTimeout covers the exit of a killed publisher of the same stream. A running one delays a start by that much.
 	exitTimeout = 200 * time.Millisecond
+	// inspectionTimeout covers the ListOrphans of the publishers of other streams.
+	inspectionTimeout = 1500 * time.Millisecond
 )
 
 // Origin identifies the run that created a spool in a state directory.
@@ -63,7 +65,10 @@ func createRunSpool(files FileSystem, stateDirectory string, origin Origin) (*Sp
 	}
 	created, err := openSpool(files, directory, origin.Stream)
 	if err == nil {
-		err = files.overwriteFile(created.getPath(originFileName), content)
+		created.runLockFile, err = openLockedFile(created.getPath(runLockFileName))
+		if err == nil {
+			err = files.overwriteFile(created.getPath(originFileName), content)
+		}
 		if err != nil {
 			created.CloseFiles()
 		}
@@ -75,12 +80,12 @@ func createRunSpool(files FileSystem, stateDirectory string, origin Origin) (*Sp
 }
 
 // ListOrphans returns the orphans that hold bytes, oldest first, and deletes the others. It skips ownDirectory.
-func ListOrphans(files FileSystem, stateDirectory, stream, ownDirectory string) (orphans []Orphan) {
+// It takes those of stream if isSameStream is set, and otherwise the rest, for whose locks it does not wait.
+func ListOrphans(files FileSystem, stateDirectory, stream, ownDirectory string, isSameStream bool) (orphans []Orphan) {
 	if checkOwner(stateDirectory) != nil {
 		return nil
 	}
 	entries, _ := os.ReadDir(stateDirectory) // The run's own spool reports an unusable directory.
-	deadline := time.Now().Add(exitTimeout)
 	for _, entry := range entries {
 		orphan := Orphan{Directory: filepath.Join(stateDirectory, entry.Name())}
 		content, originError := files.readFile(filepath.Join(orphan.Directory, originFileName))
@@ -89,11 +94,7 @@ func ListOrphans(files FileSystem, stateDirectory, stream, ownDirectory string) 
 			continue
 		}
 		_ = json.Unmarshal(content, &orphan.Origin) // A damaged origin matches no target.
-		var lockTimeout time.Duration
-		if orphan.Stream == stream {
-			lockTimeout = time.Until(deadline)
-		}
-		if orphan.loadState(files, lockTimeout) {
+		if (orphan.Stream == stream) == isSameStream && orphan.loadState(files, isSameStream) {
 			orphans = append(orphans, orphan)
 		}
 	}
@@ -101,12 +102,30 @@ func ListOrphans(files FileSystem, stateDirectory, stream, ownDirectory string) 
 	return orphans
 }
 
-// loadState reports whether the directory is unused and holds bytes.
-func (o *Orphan) loadState(files FileSystem, lockTimeout time.Duration) bool {
+// isRunActive reports whether the run that created directory still has it after exitTimeout.
+func isRunActive(directory string) bool {
+	return hasFile(directory, runLockFileName) && isLockHeld(retryOperation(exitTimeout, isLockHeld, func() error {
+		file, err := openLockedFile(filepath.Join(directory, runLockFileName))
+		if err != nil {
+			return err
+		}
+		return closeLockedFile(file)
+	}))
+}
+
+// loadState reports whether the directory is an orphan that holds bytes, or one of the same stream that stays locked.
+func (o *Orphan) loadState(files FileSystem, isSameStream bool) bool {
+	var lockTimeout time.Duration
+	if isSameStream {
+		if isRunActive(o.Directory) {
+			return false
+		}
+		lockTimeout = inspectionTimeout
+	}
 	opened, err := openWithLockTimeout(files, o.Directory, "", nil, lockTimeout)
 	if err != nil {
 		o.Error = err
-		return !isLockHeld(err) && !errors.Is(err, os.ErrNotExist)
+		return (isSameStream || !isLockHeld(err)) && !errors.Is(err, os.ErrNotExist)
 	}
 	o.Stream = cmp.Or(o.Stream, opened.stream)
 	o.UnackedBytes, o.HasResumed, o.Error = int64(opened.end-opened.session.AckedPosition), opened.session.HasResumed, opened.MetadataError
@@ -115,9 +134,23 @@ func (o *Orphan) loadState(files FileSystem, lockTimeout time.Duration) bool {
 		_, _ = opened.exportAndRemove() // The next start tries again.
 		return len(o.ExportedPaths) > 0
 	}
-	o.WrittenAt = opened.recoveredWriteTime
+	o.WrittenAt = opened.findLastWriteTime()
 	opened.CloseFiles()
 	return true
+}
+
+// findLastWriteTime returns the time of the last intact record, or zero. A full disk can leave the last files empty.
+func (s *Spool) findLastWriteTime() (writtenAt time.Time) {
+	for _, start := range slices.Backward(s.fileStarts) {
+		content, _ := s.files.readFile(s.getFilePath(start)) // An unreadable file has no intact record.
+		for _, record := range scanRecords(content, start) {
+			writtenAt = time.UnixMilli(record.Time)
+		}
+		if !writtenAt.IsZero() {
+			break
+		}
+	}
+	return writtenAt
 }
 
 func listExports(directory string) (paths []string) {
@@ -132,8 +165,8 @@ func listExports(directory string) (paths []string) {
 
 // ExportOrphan exports the unacked bytes of an orphan, and deletes its directory unless that holds an export.
 func ExportOrphan(files FileSystem, directory string) (Export, error) {
-	opened, err := openWithLockTimeout(files, directory, "", nil, exitTimeout)
-	if errors.Is(err, os.ErrNotExist) || isLockHeld(err) { // Another publisher has deleted or taken it.
+	opened, err := openWithLockTimeout(files, directory, "", nil, directoryLockTimeout)
+	if errors.Is(err, os.ErrNotExist) { // Another publisher has delivered it.
 		return Export{}, nil
 	} else if err != nil {
 		return Export{}, fmt.Errorf("open spool directory %q: %w", directory, err)
@@ -150,7 +183,8 @@ func (s *Spool) exportAndRemove() (export Export, err error) {
 		export, err = s.ExportAndClose()
 	}
 	if err == nil && len(listExports(s.directory)) == 0 {
-		_ = errors.Join(s.files.Remove(s.getPath(originFileName)), s.files.Remove(s.getPath(lockFileName)), s.files.Remove(s.directory))
+		_ = errors.Join(s.files.Remove(s.getPath(originFileName)), s.files.Remove(s.getPath(runLockFileName)),
+			s.files.Remove(s.getPath(lockFileName)), s.files.Remove(s.directory))
 	}
 	return export, err
 }

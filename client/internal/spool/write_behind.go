@@ -36,8 +36,9 @@ type WriteBehind struct {
 	// onChange follows a change of GetError, or a drop from memory. It must not block.
 	onChange func()
 
-	wakeups, stopped chan struct{}
-	workers          sync.WaitGroup
+	// retries ends the wait for RetryInterval.
+	wakeups, retries, stopped chan struct{}
+	workers                   sync.WaitGroup
 	// spool is nil while none could be created. Only the writing goroutine replaces it.
 	spool atomic.Pointer[Spool]
 	// isLate is set from a timeout of WaitForChunks until the next append.
@@ -59,7 +60,7 @@ type WriteBehind struct {
 func StartWriteBehind(syncs *DeferredSyncs, stateDirectory string, origin Origin, store *Store, writeClock clock.WriteClock, onChange func()) *WriteBehind {
 	w := &WriteBehind{
 		syncs: syncs, stateDirectory: stateDirectory, origin: origin, store: store, clock: writeClock, onChange: onChange,
-		wakeups: make(chan struct{}, 1), stopped: make(chan struct{}), nextPass: make(chan struct{}),
+		wakeups: make(chan struct{}, 1), retries: make(chan struct{}, 1), stopped: make(chan struct{}), nextPass: make(chan struct{}),
 	}
 	w.workers.Go(w.runWrites)
 	w.workers.Go(w.runSyncs)
@@ -69,23 +70,29 @@ func StartWriteBehind(syncs *DeferredSyncs, stateDirectory string, origin Origin
 // WaitForChunks returns once the spool has the chunks of the Store, or after timeout. It does not wait for a
 // disk that has made no progress since the last timeout.
 func (w *WriteBehind) WaitForChunks(timeout time.Duration) {
-	if w.isLate.Load() {
+	if w.isLate.Load() || w.GetError() != nil {
 		w.requestPass()
-	} else if !w.WaitForPass(timeout) {
+	} else if !waitForClose(w.requestPass(), timeout) {
 		w.isLate.Store(true)
 	}
 }
 
-// WaitForPass waits for up to timeout, and reports whether the session and the chunks are written or have failed.
-func (w *WriteBehind) WaitForPass(timeout time.Duration) bool {
-	if w.GetError() != nil {
-		w.requestPass()
-		return true
+// WaitForPass returns once the session and the chunks are written or have failed, or after timeout. It retries a
+// failed disk at once, because a full one still takes the session.
+func (w *WriteBehind) WaitForPass(timeout time.Duration) {
+	pass := w.requestPass()
+	select {
+	case w.retries <- struct{}{}:
+	default:
 	}
+	waitForClose(pass, timeout)
+}
+
+func waitForClose(pass <-chan struct{}, timeout time.Duration) (isClosed bool) {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
-	case <-w.requestPass():
+	case <-pass:
 		return true
 	case <-timer.C:
 		return false
@@ -146,9 +153,11 @@ func (w *WriteBehind) runWrites() {
 		if w.runPass(false) != nil {
 			select {
 			case <-time.After(RetryInterval):
-				w.requestPass()
+			case <-w.retries:
 			case <-w.stopped:
+				return
 			}
+			w.requestPass()
 		}
 	}
 }

@@ -120,7 +120,11 @@ func (s *frameSender) sendChanges(status publish.Status, isInUse bool) {
 	}
 	// On a join, the token from before Resume could arrive after it, and replace the newer one.
 	if status.StateVersion != previous.StateVersion && (status.IsResumed || !s.isJoin) || (status.IsResumed && time.Since(s.tokenSentAt) > resumeTokenInterval) {
-		s.sendFrame(&protocol.Session{ResumeToken: s.createResumeToken()})
+		session := &protocol.Session{ResumeToken: s.createResumeToken()}
+		if !status.IsResumed {
+			session.Latest = status.Latest
+		}
+		s.sendFrame(session)
 	}
 	if status.Advice != previous.Advice {
 		s.sendFrame(&s.sent.Advice)
