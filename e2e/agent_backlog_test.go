@@ -5,6 +5,7 @@ package e2e
 import (
 	"bytes"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"syscall"
@@ -74,6 +75,9 @@ func TestSecondInterruptMovesTheBacklogToAFile(t *testing.T) {
 
 func TestClosedTerminalDeliversTheBacklog(t *testing.T) {
 	t.Parallel()
+	// Under nohup the command would inherit an ignored SIGHUP, and keep ignoring it. A handled signal is not inherited.
+	_, restoreSignal := signal.NotifyContext(t.Context(), syscall.SIGHUP)
+	defer restoreSignal()
 	cluster, data := startCluster(t), generateRandomBytes(1_000_000)
 	publisher := cluster.startBacklog(data)
 	publisher.sendSignal(syscall.SIGHUP)
