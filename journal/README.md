@@ -4,7 +4,7 @@ One file per design decision: the problem, the options with their measurements, 
 code and the figures of its time. [The manual](../README.md#documentation) describes the current release.
 
 [bugs/](bugs) has the cause, the fix and the test of each numbered bug: K20 is in `bugs/k20-*.md`.
-[Known issues](../docs/known-issues.md) lists those that are open. Every tester and reviewer in these files is a model.
+[Known issues](../README.md#known-issues) lists those that are open, and [one table](open-bugs.md) has the causes of those from K1600. Every tester and reviewer in these files is a model.
 
 To learn why the design is as it is, start with [the two layers](two-layers.md), [the standby](standby.md), [the link budgets](flow.md)
 and [where a storm's time goes](storm-time.md).

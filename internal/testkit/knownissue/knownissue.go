@@ -1,4 +1,4 @@
-// Package knownissue runs the tests of the bugs in docs/known-issues.md.
+// Package knownissue runs the tests of the bugs in README.md, "Known issues".
 //
 // Such a test asserts the right behavior, and so fails. Its first statement calls ExpectFailure or
 // ReportOutcome, which runs the rest in a child process and judges the result.
@@ -80,7 +80,7 @@ func runChild(t *testing.T) (output string, hasFailed bool) {
 
 func checkFailure(output string, hasFailed bool, expectedText string) error {
 	if !hasFailed {
-		return fmt.Errorf("the bug no longer shows: remove it from docs/known-issues.md, and the prefix %s from its test", namePrefix)
+		return fmt.Errorf("the bug no longer shows: remove it from the known issues in README.md, and the prefix %s from its test", namePrefix)
 	}
 	if !strings.Contains(output, expectedText) {
 		return fmt.Errorf("the test failed without printing expectedText=%q", expectedText)
