@@ -62,6 +62,7 @@ and [where a storm's time goes](storm-time.md).
 - [Commits get the disk first](disk-priority.md)
 - [Disk writes under retention](write-amplification.md)
 - [Diagnostics never block](log-queue.md)
+- [Erasing deleted bytes](erasure.md)
 
 ## Clients and encoders
 
@@ -75,6 +76,9 @@ and [where a storm's time goes](storm-time.md).
 - [Publishers of encoded frames](frame-publishers.md)
 - [RTMP, SRT and MPEG-TS input](media-ingest.md)
 - [What real encoders send over RTMP and SRT](encoder-compatibility.md)
+- [The default spool](default-spool.md)
+- [Remainders of direct input](direct-remainder.md)
+- [A browser that loses no encoded frame](browser-publisher-losses.md)
 
 ## Reads and outputs
 
@@ -96,6 +100,8 @@ and [where a storm's time goes](storm-time.md).
 - [Sending SRT and RTMP](output-senders.md)
 - [MP4 files in bounded memory](mp4-files.md)
 - [The status page](status-page.md)
+- [Budgets of the outputs](output-budgets.md)
+- [Viewer URLs](viewer-urls.md)
 
 ## Membership, repair and retention
 
@@ -108,6 +114,7 @@ and [where a storm's time goes](storm-time.md).
 - [History: scans, the copy count and time](history.md)
 - [Verifying an upload without downloading it](archive-verification.md)
 - [Assumptions about the S3 client, the page cache and cgroups](archive-replies-and-caches.md)
+- [An override that names its obstacles](declaration-obstacles.md)
 
 ## Operations and releases
 
