@@ -91,7 +91,7 @@ func (c *Client) EndStream(ctx context.Context, stream string) error {
 }
 
 // EndStreamWithBacklog is EndStream, and returns the age of the backlog that it has cut off, which stays with the
-// publisher. That is 0 unless a connected publisher has reported 1 s or more.
+// publisher. That is 0 unless the publisher has last reported 1 s or more, and has been disconnected for under 10 minutes.
 func (c *Client) EndStreamWithBacklog(ctx context.Context, stream string) (time.Duration, error) {
 	var header http.Header
 	err := c.changeStream(ctx, stream, http.MethodPost, "/end", &header)

@@ -52,6 +52,15 @@ func TestTimeoutCountsThePiecesOfASlowChunkAsProgress(t *testing.T) {
 
 func TestEndSaysThatItCutOffABacklog(t *testing.T) {
 	t.Parallel()
+	checkEndWarning(t, false)
+}
+
+func TestEndSaysThatItCutOffTheBacklogOfADisconnectedPublisher(t *testing.T) {
+	t.Parallel()
+	checkEndWarning(t, true)
+}
+
+func checkEndWarning(t *testing.T, isDisconnected bool) {
 	cluster, limiter := startCluster(t), rate.NewLimiter(100_000, 10_000)
 	config := client.Config{Servers: localcluster.ListURLs(cluster.Nodes[0]), Token: cluster.Token, TLS: cluster.TLS}
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -67,6 +76,10 @@ func TestEndSaysThatItCutOffABacklog(t *testing.T) {
 	cluster.waitForStream(cluster.Nodes[1], "news", func(status protocol.StreamStatus) bool {
 		return status.Publisher != nil && status.Publisher.Uplink != nil && status.Publisher.Uplink.BacklogMilliseconds > 3000
 	})
+	if isDisconnected {
+		require.ErrorIs(t, publisher.Close(), client.ErrUnackedBytes)
+		cluster.waitForStream(cluster.Nodes[1], "news", func(status protocol.StreamStatus) bool { return status.State == protocol.StreamDisconnected })
+	}
 	for _, hasBacklog := range []bool{true, false} {
 		end := cluster.startClient(cluster.Nodes[1:], "end", "news")
 		end.requireSuccess()

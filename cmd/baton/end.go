@@ -23,7 +23,7 @@ func newEndCommand() *cobra.Command {
 		defer cluster.Close()
 		backlog, err := cluster.EndStreamWithBacklog(ctx, stream)
 		if backlog > 0 {
-			fmt.Fprintf(command.ErrOrStderr(), "warning: the end cut off a backlog of %.1f s, which is not in the stream; `baton publish` moves it to a file on the publisher's machine\n", backlog.Seconds())
+			fmt.Fprintf(command.ErrOrStderr(), "warning: the end cut off a backlog of %.1f s, which is not in the stream; it stays on the publisher's machine, where `baton publish` from 0.5 on moves it to a file\n", backlog.Seconds())
 		}
 		return err
 	}, command)

@@ -55,7 +55,7 @@ func newInputSource(input io.Reader, diagnostics io.Writer) publishSource {
 
 // copyInput is io.Copy that returns after ctx ends. From then on only the waits for input count toward
 // inputEndTimeout, so a full buffer does not cut off an input that has ended. No portable call interrupts
-// a read of standard input, so a pending one is left to the exit of the process.
+// a read of standard input, so one begins only when it has bytes, and never after the return.
 func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
 	type readResult struct {
 		count int
@@ -68,9 +68,12 @@ func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
 		if errors.Is(context.Cause(ctx), errPublisherStopped) {
 			return errPublisherStopped
 		}
+		var isClaimed atomic.Bool // The first of the read and the return sets it.
 		go func() {
-			count, err := input.Read(buffer)
-			results <- readResult{count, err}
+			if !waitUntilReadable(input) || !isClaimed.Swap(true) {
+				count, err := input.Read(buffer)
+				results <- readResult{count, err}
+			}
 		}()
 		var result readResult
 		select {
@@ -83,7 +86,10 @@ func copyInput(ctx context.Context, output io.Writer, input io.Reader) error {
 			select {
 			case result = <-results:
 			case <-time.After(remainingWait):
-				return errInputInterrupted
+				if !isClaimed.Swap(true) {
+					return errInputInterrupted
+				}
+				result = <-results
 			}
 			remainingWait -= time.Since(startedAt)
 		}

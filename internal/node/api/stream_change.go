@@ -67,13 +67,7 @@ func (s *Server) readBacklog(stream string, done func(milliseconds uint64), fail
 			fail(err)
 			return
 		}
-		s.Engine.Ingest.ReadHealth(stream, highest, func(health *protocol.PublisherHealth) {
-			if health == nil || health.Uplink == nil {
-				done(0)
-			} else {
-				done(health.Uplink.BacklogMilliseconds)
-			}
-		})
+		s.Engine.Ingest.ReadBacklog(stream, highest, done)
 	})
 }
 
