@@ -21,6 +21,8 @@ const (
 	// ends when the delay has not fallen by minDelayDrop among the chunks of probeDuration.
 	baseDelayTimeout, baseDelayTolerance = 8 * time.Second, 20 * time.Millisecond
 	probeDuration, minDelayDrop          = 300 * time.Millisecond, 5 * time.Millisecond
+	// maxProbeDuration outlasts the queue of a keyframe, or of a new connection's slow start.
+	maxProbeDuration = 3 * time.Second
 	// maxProbedDelay exceeds the round trip over a geostationary satellite.
 	maxProbedDelay = time.Second
 
@@ -131,11 +133,11 @@ func (w *window) recordDelay(now, sentAt time.Duration) {
 	case probe == nil || sentAt < probe.startedAt:
 	case probe.minDelay == 0 || w.lastDelay < probe.minDelay-minDelayDrop:
 		probe.minDelay, probe.fellAt = w.lastDelay, sentAt
-	case sentAt-probe.fellAt >= probeDuration:
-		// A delay that rises without the backlog is the queue of an input that is faster than the link.
-		if w.lastDelay < probe.minDelay+baseDelayTolerance && probe.minDelay <= max(maxProbedDelay, w.roundTrip+maxCommitDelay) {
-			w.minDelay, w.isProbed = probe.minDelay, true
-		}
+	case sentAt-probe.fellAt < probeDuration:
+	case w.lastDelay < probe.minDelay+baseDelayTolerance && probe.minDelay <= max(maxProbedDelay, w.roundTrip+maxCommitDelay):
+		w.minDelay, w.isProbed = probe.minDelay, true
+		w.endProbe(now)
+	case sentAt-probe.startedAt >= maxProbeDuration: // A delay that stays high without the backlog is the queue of an input that is faster than the link.
 		w.endProbe(now)
 	}
 }
