@@ -22,12 +22,14 @@ const (
 	maxOrphanAge = 10 * time.Minute
 	// maxLiveFirstWait is how long the input of a connected live-first Publisher waits for the backlogs of earlier runs.
 	maxLiveFirstWait = 2 * time.Second
+	// inFlightTimeout limits the wait for the acks of what is then in flight, which an export would repeat.
+	inFlightTimeout = 2 * time.Second
 )
 
 var (
 	errBroadcastEnded  = errors.New("its broadcast has ended")
 	errStreamTakenOver = errors.New("another publisher has taken the stream")
-	errLiveInputWaited = fmt.Errorf("live-first input waits for at most %v", maxLiveFirstWait)
+	errLiveInputWaited = fmt.Errorf("live-first input has waited for %v", maxLiveFirstWait)
 )
 
 // deliverOrphans returns once each orphan that isOwnBacklog is delivered, or is being exported.
@@ -109,6 +111,9 @@ func (p *Publisher) deliverOrphan(ctx context.Context, orphan spool.Orphan, opti
 func (p *Publisher) waitForPredecessor(ctx context.Context, predecessor *Publisher) error {
 	p.predecessor.Store(predecessor)
 	err := predecessor.Flush(ctx)
+	if errors.Is(err, errLiveInputWaited) {
+		predecessor.stopAfterSentChunks(p.ctx)
+	}
 	predecessor.stop(ErrClosed)
 	predecessor.workers.Wait()
 	final := predecessor.GetStatus()
@@ -117,6 +122,20 @@ func (p *Publisher) waitForPredecessor(ctx context.Context, predecessor *Publish
 	p.predecessor.Store(nil)
 	p.status.AckedBytes += final.AckedBytes
 	return err
+}
+
+// stopAfterSentChunks stops a predecessor once it has no unacked chunk in flight, or returns after inFlightTimeout.
+func (p *Publisher) stopAfterSentChunks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, inFlightTimeout)
+	defer cancel()
+	_ = p.waitUntil(ctx, func() bool {
+		if p.current != nil && p.current.sentPosition > p.session.AckedPosition {
+			p.sendablePosition = p.current.sentPosition
+			return false
+		}
+		p.stop(ErrClosed) // Under the mutex, no further chunk is sent.
+		return true
+	}, nil)
 }
 
 // The remaining methods require the mutex.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -67,25 +68,38 @@ func TestBacklogsEnterOnlyTheirOwnOpenBroadcast(t *testing.T) {
 	}
 }
 
+// The fake node grants no live log, so megabytes are in flight. Only the faster uplink delivers them within inFlightTimeout.
 func TestLiveFirstInputDoesNotWaitForASlowBacklog(t *testing.T) {
-	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
-		first := cluster.startInStateDirectory(t.TempDir())
-		commitText(t, first.Publisher, "a")
-		cluster.setMode(1, modeRefusing)
-		for range 300 {
-			writeText(t, first.Publisher, strings.Repeat("b", 10_000))
-		}
-		directory := crashRun(t, first)
-		cluster.setMode(1, modeLive)
-		cluster.runLocked(func() { cluster.uplinkBytesPerSecond = 100_000 })
-		run := cluster.startStateRun(unsyncedFileSystem, cluster.getConfig(), PublisherOptions{StateDirectory: directory, LiveFirst: true})
-		require.Less(t, commitText(t, run.Publisher, "c"), maxLiveFirstWait+time.Second)
-		run.finishWithText(t, "")
-		exports := slices.Collect(maps.Values(readRunExports(t, directory)))
-		require.Len(t, exports, 1)
-		require.GreaterOrEqual(t, strings.Count(cluster.readLog(), "b")+len(exports[0]), 3_000_000)
-		require.Contains(t, run.warnings, "unacked-")
-	})
+	const chunkBytes, backlogBytes = 100_000, 40_000_000
+	for bytesPerSecond, isExact := range map[int]bool{100_000: false, 8_000_000: true} {
+		t.Run(strconv.Itoa(bytesPerSecond), func(t *testing.T) {
+			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+				first := cluster.startInStateDirectory(t.TempDir())
+				commitText(t, first.Publisher, "a")
+				cluster.setMode(1, modeRefusing)
+				for range backlogBytes / chunkBytes {
+					writeText(t, first.Publisher, strings.Repeat("b", chunkBytes))
+				}
+				directory := crashRun(t, first)
+				cluster.setMode(1, modeLive)
+				cluster.runLocked(func() { cluster.uplinkBytesPerSecond = bytesPerSecond })
+				run := cluster.startStateRun(unsyncedFileSystem, cluster.getConfig(), PublisherOptions{StateDirectory: directory, LiveFirst: true})
+				if isExact { // The wait ends while committed chunks are unacked.
+					time.AfterFunc(maxLiveFirstWait-100*time.Millisecond, func() { cluster.runLocked(func() { cluster.isWithholdingAcks = true }) })
+					time.AfterFunc(maxLiveFirstWait+500*time.Millisecond, func() {
+						cluster.runLocked(func() { cluster.isWithholdingAcks, cluster.nodes[0].attempt.reportedOffset = false, cluster.getEnd() })
+					})
+				}
+				require.Less(t, commitText(t, run.Publisher, "c"), maxLiveFirstWait+inFlightTimeout+time.Second)
+				run.finishWithText(t, "")
+				exports := slices.Collect(maps.Values(readRunExports(t, directory)))
+				require.Len(t, exports, 1)
+				require.Contains(t, run.warnings, "unacked-")
+				excessBytes := int(cluster.getEnd()) - len("ac") + len(exports[0]) - backlogBytes
+				require.True(t, excessBytes == 0 || excessBytes > 0 && !isExact, "excessBytes=%d", excessBytes)
+			})
+		})
+	}
 }
 
 func TestBacklogThatAnotherProcessLocksIsDeliveredOrNamed(t *testing.T) {

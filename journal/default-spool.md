@@ -32,6 +32,6 @@ The slow syncs took 1 s each, through strace, which also accounts for that row's
 ## Limits
 
 - A disk that hangs delays the start by up to 3 s, and an exit until a third interrupt. A kill then loses what it has not taken, and can repeat the bytes from before the first `Resume`.
-- New input waits for a recovered backlog, since it belongs to a later session. With live first it waits for 2 s, and the rest is exported. The file then starts with what was in flight, which may be committed.
+- New input waits for a recovered backlog, since it belongs to a later session. With live first it waits for 2 s, and the rest is exported. It first waits up to 2 s for the acks of what is in flight; without that, the file repeated 65 kB of the stream.
 - A publisher that was idle dials at its first byte. At a round trip of 200 ms that byte is committed after 0.96 s, against 0.14 s in 21b13ca5 (a tester's three alternating runs). A prepared connection would save about three round trips, but a node closes one without a session after 10 s; it is not built.
 - Acked chunks are deleted within about 6 s and never synced, but a filesystem may write them earlier.
