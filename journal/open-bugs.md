@@ -1,61 +1,63 @@
 # Open bugs
 
 The [known issues](../README.md#known-issues) below K1600 have their records in [bugs/](bugs). Testers (models) showed most of those here on the programs of 0.4, and the others come from
-its documents and code. No fix has been tried. A cause comes from reading the code, unless a test confirms it.
+its documents and code. No fix has been tried for those from K1600. A cause comes from reading the code, unless a test confirms it.
 
 | ID | Symptom | Cause | Test |
 |---|---|---|---|
-| K1600 | An MP4's audio is early after a gap | `mp4.computeDuration` expresses a gap as one long sample, which a decoder plays at its normal length. | None |
+| K1200 | A healthy node stays `node_lost` | `Owner.isNodeLost` uses only the new owner's heartbeats, and the old node is not asked once the link is back. | `sim.TestKnownIssueHealthyOwnerBehindACutLinkIsNotLost` |
+| K1300 | An MP4 ends with an unfinished picture | Nothing marks the end of a picture that fills its last packet. | `mp4.TestKnownIssueFileOmitsAPictureThatItsPublisherNeverFinished` |
+| K1600 | An MP4's audio is early after a gap | `mp4.computeDuration` expresses a gap as one long sample, which a decoder plays at its normal length. | `mp4.TestKnownIssueAudioGapIsFilledWithSamples` |
 | K1601 | An MP4 has the wrong speed after a new sample rate | `track.setFormat` only adds a sample description, which Chromium ignores. | None |
-| K1602 | The audio of `live.m3u8` drifts | `silenceFiller.fillPart` compares each frame only with the previous one, so gaps below 250 ms add up. | None |
-| K1603 | A picture with a repeated decode time is dropped | `Demuxer.addPacket` takes an equal time for a continuation. | None |
-| K1604 | One late timestamp removes audio or freezes video | `Timeline.ShiftFrame` drops or delays every frame below the track's highest time. | None |
-| K1605 | Pictures after a video pause are late | `Demuxer.scanChunk` restarts the clock at each split, and `completePES` adds a presentation delay that already spans the pause. | None |
-| K1606 | B-frames without decode times lose their times | `Timeline.ShiftFrame` raises each presentation time to the decode time. | None |
-| K1607 | Pictures that straddle or share PES packets are wrong | The demultiplexer delimits pictures by timestamp, and not by NAL headers. | None |
-| K1608 | An odd or damaged SPS is refused | `Formats.EncodeInit` and `flv.encodeConfiguration` let a strict library parse the whole SPS, and its error ends the output. | None |
-| K1609 | Anamorphic video is distorted | `Formats.EncodeInit` writes no `pasp` box, and the coded size into `tkhd`. | None |
-| K1610 | MP4 omits AAC with a program config element | `parseADTSHeader` does not read the element, so `mp4.CheckFrame` finds no channels. | None |
-| K1611 | A late reader loses such AAC | ffmpeg sends the element once, and MPEG-TS ingest does not repeat it. | None |
-| K1612 | MP2 audio is silently omitted | `mp4.CheckFrame` carries only AAC and Opus, and no reply names an omitted track. | None |
-| K1613 | The RTMP output's Opus header is big-endian | `flv.encodeConfiguration` uses mediacommon's `IDHeader.Marshal`. | None |
-| K1614 | `PART-TARGET` changes | `Playlist.encodeText` takes the longest listed part, and `addFrameToPart` predicts a part's end from one frame interval. | None |
-| K1615 | `live.m3u8` fails with a short GOP | `Feed.addFrames` lets a window join at a keyframe without a mark, from which it loads no history. | None |
+| K1602 | The audio of `live.m3u8` drifts | `silenceFiller.fillPart` compares each frame only with the previous one, so gaps below 250 ms add up. | `llhls.TestKnownIssueSmallAudioGapsDoNotAddUp` |
+| K1603 | A picture with a repeated decode time is dropped | `Demuxer.addPacket` takes an equal time for a continuation. | `demux.TestKnownIssuePictureWithARepeatedDecodeTimeIsKept` |
+| K1604 | One late timestamp removes audio or freezes video | `Timeline.ShiftFrame` drops or delays every frame below the track's highest time. | `demux.TestKnownIssueOneLatePictureDelaysNoOther`, `demux.TestKnownIssueOneLateAudioFrameRemovesNoOther` |
+| K1605 | Pictures after a video pause are late | `Demuxer.scanChunk` restarts the clock at each split, and `completePES` adds a presentation delay that already spans the pause. | `demux.TestKnownIssuePicturesAfterAVideoPauseKeepTheirTimes` |
+| K1606 | B-frames without decode times lose their times | `Timeline.ShiftFrame` raises each presentation time to the decode time. | `demux.TestKnownIssueReorderedPicturesWithoutDecodeTimesKeepTheirTimes` |
+| K1607 | Pictures that straddle or share PES packets are wrong | The demultiplexer delimits pictures by timestamp, and not by NAL headers. | `mp4.TestKnownIssueEachPictureIsOneSample`, `mp4.TestKnownIssuePicturesThatStraddlePESPacketsAreIntact` |
+| K1608 | An odd or damaged SPS is refused | `Formats.EncodeInit` and `flv.encodeConfiguration` let a strict library parse the whole SPS, and its error ends the output. | `mp4.TestKnownIssueOneDamagedSPSCostsOnlyItsGroup`, `mp4.TestKnownIssueSPSThatEndsWithinItsVUIIsAccepted` |
+| K1609 | Anamorphic video is distorted | `Formats.EncodeInit` writes no `pasp` box, and the coded size into `tkhd`. | `mp4.TestKnownIssueInitializationSegmentHasTheAspectRatio` |
+| K1610 | MP4 omits AAC with a program config element | `parseADTSHeader` does not read the element, so `mp4.CheckFrame` finds no channels. | `mp4.TestKnownIssueFileKeepsAACWithAProgramConfigElement` |
+| K1611 | A late reader loses such AAC | ffmpeg sends the element once, and MPEG-TS ingest does not repeat it. | `rtmp.TestKnownIssueLateReaderGetsAACWithAProgramConfigElement` |
+| K1612 | MP2 audio is silently omitted | `mp4.CheckFrame` carries only AAC and Opus, and no reply names an omitted track. | `mp4.TestKnownIssueFileKeepsMP2` |
+| K1613 | The RTMP output's Opus header is big-endian | `flv.encodeConfiguration` uses mediacommon's `IDHeader.Marshal`. | `rtmp.TestKnownIssueOpusHeaderIsLittleEndian` |
+| K1614 | `PART-TARGET` changes | `Playlist.encodeText` takes the longest listed part, and `addFrameToPart` predicts a part's end from one frame interval. | `llhls.TestKnownIssuePartTargetIsConstant` |
+| K1615 | `live.m3u8` fails with a short GOP | `Feed.addFrames` lets a window join at a keyframe without a mark, from which it loads no history. | `llhls.TestKnownIssuePausedStreamWithAShortGOPHasAPlaylist` |
 | K1616 | Nodes list different live windows | `packager.trimSegments` keeps three target durations, but `window.loadHistory` loads 10 s. | None |
 | K1617 | hls.js loops in an outage | `addFrameToPart` assigns audio by arrival, so the edge that hls.js computes precedes its position. | None |
-| K1618 | A blocking reload lacks its segment | `Service.GetPlaylist` waits 0.6 target durations even while the stream advances. | None |
-| K1619 | Players in one page share six connections | `newHTTPServer` allows only HTTP/1.1. | None |
+| K1618 | A blocking reload lacks its segment | `Service.GetPlaylist` waits 0.6 target durations even while the stream advances. | `llhls.TestKnownIssueBlockingReloadWaitsWhileTheStreamAdvances` |
+| K1619 | Players in one page share six connections | `newHTTPServer` allows only HTTP/1.1. | `api.TestKnownIssueServerAcceptsHTTP2` |
 | K1620 | A resumed MP4 download mixes two files | `scanMP4` clears the byte range, so `checkFixedStart` skips its check for a trim. | None |
 | K1621 | A resumed raw read has shifted bytes | A `start_time` just after the last chunk resolves to another keyframe later. | None |
 | K1622 | A reconnecting ffmpeg repeats or skips video | A `start=keyframe` URL is resolved again at each request. | None |
 | K1623 | A follower crosses into the next broadcast | A request with only `Range` does not identify its broadcast. | None |
-| K1624 | A live reader crosses into the next broadcast | `liveRead.advance` identifies a broadcast by its start offset, which one without a byte shares with the next. | None |
+| K1624 | A live reader crosses into the next broadcast | `liveRead.advance` identifies a broadcast by its start offset, which one without a byte shares with the next. | `sim.TestKnownIssueLiveReaderStopsAtTheEndOfASessionWithoutAnAck` |
 | K1625 | Adjacent clips overlap | Not traced; 0.3 was exact. | None |
-| K1626 | A listed duration includes an outage | `History.endBroadcast` takes the time of the end, and not that of the last chunk. | None |
-| K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | None |
-| K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | None |
+| K1626 | A listed duration includes an outage | `History.endBroadcast` takes the time of the end, and not that of the last chunk. | `sim.TestKnownIssueListedDurationExcludesAnOutageAfterTheLastFrame` |
+| K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |
+| K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | `forward.TestKnownIssueRunFailsIfATargetRefusesAllMedia` |
 | K1629 | The example backend previews another broadcast | `transcodePreview` reads from the latest keyframe, and ignores the event's broadcast. | None |
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
-| K1631 | A client raises the alert for lost data | The takeover counts an unproven `acked_offset` in `baton_data_loss_refusals_total`. | None |
-| K1632 | `broadcast.resumed` has another epoch than the next chunk | Not traced; `baton-sim replay 900819935660` showed it in 0.4. | None |
+| K1631 | A client raises the alert for lost data | The takeover counts an unproven `acked_offset` in `baton_data_loss_refusals_total`. | `sim.TestKnownIssueUnprovenAckedOffsetRaisesNoAlert` |
+| K1632 | `broadcast.resumed` has another epoch than the next chunk | Not traced; `baton-sim replay 900819935660` showed it in 0.4, but not since. | None |
 | K1633 | The status page replays another broadcast | `#formatReplayURL` in `player.js` gives only `start_offset`, and the page can miss the state `ended`. | None |
 | K1634 | The status page shows stale states | `stream_list.js` fetches recordings once, and `describeTrim` uses an old status. | None |
-| K1640 | A node without data connections accepts streams | `Monitor.CanReachWriteQuorum` counts a peer by the heartbeats of its control connection. | None |
+| K1640 | A node without data connections accepts streams | `Monitor.CanReachWriteQuorum` counts a peer by the heartbeats of its control connection. | `sim.TestKnownIssueNodeWithoutDataConnectionsRefusesAHello` |
 | K1641 | Resumes are slow after a partition | `peer.retireBrokenLink` leaves data connections in TCP's backoff for 20 s, unless the control connection breaks. | None |
 | K1642 | The last chunks of a half-connected owner are late | By the code, `stream.queryOwner` waits on dead control connections, and nobody seals a segment whose owner is still heard. | None |
-| K1643 | A slow gateway delays a reader | `Service.updateGateway` judges only the first hop, and a subscriber cannot decline a gateway. | None |
+| K1643 | A slow gateway delays a reader | `Service.updateGateway` judges only the first hop, and a subscriber cannot decline a gateway. | `read.TestKnownIssueSlowGatewayDelaysNoFollower` |
 | K1644 | A slow relay delays its site's readers | `stream.findRelay` takes the next node by score, which subscribes to the same slow relay. | None |
 | K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |
-| K1646 | A stalled SRT reader stays connected | `sender.handleReplies` resets its timeout at any packet. | None |
+| K1646 | A stalled SRT reader stays connected | `sender.handleReplies` resets its timeout at any packet. | `srt.TestKnownIssueReaderThatAcceptsNothingIsDisconnected` |
 | K1647 | A cut-off node keeps its live outputs | `logSource.ReadChunks` retries without a limit. | None |
 | K1648 | A live reader skips to old keyframes | `Cursor.advanceLive` applies its lookup two batches late, and a reconnect does none. | None |
 | K1649 | A stalled live reader never skips | Only the node judges lateness, and it does not count bytes that wait in the socket. | None |
 | K1650 | A live reader fails behind retention | `Reader.OpenLiveRead` tolerates only `bad_offset`. | None |
 | K1651 | A slow node takes a healthy owner's lease | `probeRound.evaluateReplies` takes missing replies for a blocked segment, and writes the record back. | None |
-| K1652 | A refused `Hello` later takes an owner's lease | `Owner.proposeVersion` takes one acceptor's higher promise for a fence. | None |
-| K1653 | A node's pause counts as the encoder's silence | `encoderConn.extendDeadline` sets a deadline in elapsed time, which fails a read before it looks for input. | None |
+| K1652 | A refused `Hello` later takes an owner's lease | `Owner.proposeVersion` takes one acceptor's higher promise for a fence. | `sim.TestKnownIssueRefusedHelloTakesNoLeaseLater` |
+| K1653 | A node's pause counts as the encoder's silence | `encoderConn.extendDeadline` sets a deadline in elapsed time, which fails a read before it looks for input. | `ingestserver.TestKnownIssuePauseOfTheNodeIsNoTimeoutOfTheEncoder` |
 | K1654 | `--max-backlog` stays on policed QUIC | `Scheduler.compareTransports` needs a lag of 1.5 s, and does not count blocked writes. | None |
-| K1655 | QUIC takes a longer route for a queue | `sampler.baseRoundTrip` keeps its minimum for 2 to 4 minutes. | None |
+| K1655 | QUIC takes a longer route for a queue | `sampler.baseRoundTrip` keeps its minimum for 2 to 4 minutes. | `ratecontrol.TestKnownIssueLongerRouteOfAnIdleLinkIsNoQueue` |
 | K1656 | A recovered modem keeps its faded rate | Nothing probes an unused path, or expires `Controller.bytesPerSecond`. | None |
 | K1657 | A blocked live log blocks its stream's requests | Fencing a live log also recovers its end. | None |
 | K1658 | A wrong clock cuts a node off | Peers' certificates are checked by the node's own clock. | None |
@@ -66,8 +68,8 @@ its documents and code. No fix has been tried. A cause comes from reading the co
 | K1663 | MP4 and `replay.m3u8` start late | Their index needs a scan of the whole range, which MP4 repeats for each `Range`. | None |
 | K1664 | Live outputs are refused at about 50 streams | Their budget is a constant 576 MiB. | None |
 | K1665 | The recommended bitrate leaves a backlog | On several connections, acks come in batches. | None |
-| K1666 | A corrupt chunk is repaired late | Not traced; seeds 900819882965, 900819905791, 900819918897 and 900819920278 showed it in 0.4. | None |
-| K1667 | A segment with two replicas is not rolled | Not traced; seed 900819892008 showed it in 0.4. | None |
+| K1666 | A corrupt chunk is repaired late | Not traced; seeds 900819882965, 900819905791, 900819918897 and 900819920278 showed it in 0.4, but not since. | None |
+| K1667 | A segment with two replicas is not rolled | Not traced; seed 900819892008 showed it in 0.4, but not since. | None |
 | K1668 | A resume waits for its handshake | Before the handshake, a node cannot tell a resuming client from a new one. | None |
 | K1669 | SRT and RTMP readers do not move | They have no standby, and choose between the stream and its live log only when they connect. | None |
 | K1671 | Live first delays readers in order | The backlog gets only the rate that live video leaves. | None |
@@ -85,7 +87,7 @@ its documents and code. No fix has been tried. A cause comes from reading the co
 | K1684 | Docker 20.10 cannot load the image | `writeImage` writes an OCI layout without `manifest.json`. | None |
 | K1685 | A reload turns off Docker's restart policy | The image has no `StopSignal`, so Docker takes any `docker kill` for a stop. | None |
 | K1686 | An upgrade overwrites the rollback files | The task "Move a manual installation" lacks the manual's `cmp`. | None |
-| K1687 | An unknown `baton_skip` is ignored | `hosts.yaml` does not check that each entry matches a node. | None |
+| K1687 | An unknown `baton_skip` is ignored | `hosts.yaml` does not check that each entry matches a node. | `provision.TestKnownIssuePlaybooksRefuseASkipThatNamesNoNode` |
 | K1688 | `install.yaml` skips a reused machine | It takes an enabled unit for this node's installation. | None |
 | K1689 | Playbooks fail behind a local proxy | `wait-until-ready.yaml` connects from loopback without a PROXY header. | None |
-| K1690 | Six messages mislead | Each passes on the error of a lower layer, or names one of several causes. | None |
+| K1690 | Six messages mislead | Each passes on the error of a lower layer, or names one of several causes. | `baton.TestKnownIssueErrorOfADurationNamesItsUnits` |

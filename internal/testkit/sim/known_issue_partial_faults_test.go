@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+func startScriptState(siteCount int) *scriptState {
+	return newScriptState(ClusterConfig{Map: world.NewMap(siteCount, 1, 4), Options: engine.DefaultOptions(), EncodeMessages: true})
+}
+
+func (s *scriptState) runLines(t *testing.T, script string) {
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		require.NoError(t, recoverViolation(func() { s.runLine(line) }), line)
+	}
+}
+
+func TestKnownIssueHealthyOwnerBehindACutLinkIsNotLost(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1200", `the result is "a:node_lost b:"`)
+	startScriptState(5).runLines(t, `
+		connect a => resumed=0
+		append a => acked=100
+		drop from=a to=b
+		drop from=b to=a
+		run 2s
+		connect b => resumed=100
+		run 1s
+		heal
+		connections within=30s => a:reconnected b:
+	`)
+}
+
+func TestKnownIssueNodeWithoutDataConnectionsRefusesAHello(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1640", `the result is "resumed=0", expected "no_quorum"`)
+	state := startScriptState(5)
+	state.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.From.Node == "a/1" && packet.Message.Route().Lane != env.LaneControl {
+			return world.Drop
+		}
+		return world.Deliver
+	}
+	state.runLines(t, `
+		run 10s
+		connect a => no_quorum
+	`)
+}
+
+func TestKnownIssueRefusedHelloTakesNoLeaseLater(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1652", `the result is "lease_lost", expected "acked=300"`)
+	state := startScriptState(3)
+	state.runLines(t, `
+		connect c => resumed=0
+		append c => acked=100
+		run 1s
+		drop from=a to=c
+		drop from=c to=a
+		run 2s
+		connect a encoder=second => resumed=100
+		append a => acked=200
+	`)
+	state.encoders[""].attempt += 2 // Two Hellos of the replaced session were lost.
+	state.runLines(t, `
+		connect c wait=5s => session_replaced
+		heal
+		run 20s
+		crash b
+		run 5s
+		append a wait=5s => acked=300
+	`)
+}
