@@ -113,3 +113,21 @@ The figures are from the simulator: 3 nodes and 10 streams for a varying disk, a
 
 In the tests, third copies now trail by over 2 s in under a sixth of the time, and for most distributions never. On four further seeds the same holds, except for 100 to 500 ms on all disks, with up to 22%. In one of them repair
 took over 100 s at a constant 200 ms on all disks. The load model passes; its disk scenarios move in both directions within the spread of their seeds.
+
+### Latencies that last for seconds
+
+A tester (a model) then drew a new sync time for each disk every second, from 5 to 300 ms: 90% of the acked bytes lacked a third copy after 90 s. A measurement of 3 s has three such draws, and a high one counted as a standing queue.
+A measurement now lasts six times as long as its longest high phase, and so must a standing queue. The lag after 90 s, in four seeds, fell from 23 to 74 s to at most 11 s, and the tester's script passes. Its variant of 5 to 100 ms
+still fails, with 225 of 337 MB, and so does a ramp of 20 s on all disks.
+
+A shorter backoff after any measurement with a high peak fixed both in the simulator. It was rejected: on a device for 2.15 copies, acks then rose to 6 s within 150 s.
+
+The cost is on a shared device that the required copies nearly fill. These are the highest p99s of acks per 40 s, from 40 to 280 s, in one seed:
+
+| Copies that the device carries | Before K1520 | First version | Now |
+|---|---|---|---|
+| 2.08 | 193 s | 155 s | 10.5 s |
+| 2.12 | 19 s | 47 s | 43 s |
+| 2.15 | 0.28 s | 0.61 s | 0.94 s |
+| 2.2 to 2.3 | 0.18 to 0.2 s | 0.29 to 0.39 s | 0.4 to 0.49 s |
+| 2.55 | 0.19 s | 0.26 s | 0.24 s |

@@ -15,5 +15,6 @@ A node that stays late for 20 s keeps one batch of repair in flight, and the rat
 **Tests.** `TestThirdCopiesKeepUpWhenSyncTimesVary` and `TestRepairKeepsItsRateWhenSyncTimesVary`, on nine distributions. Both of the tester's scripts pass: 1 of 341 MB lacked a third copy, and repair took 11 s.
 
 **Cost.** A measurement stops third copies for 3 s or more, so a node can refuse new sessions for a few seconds after a disk's behavior changes. On a device that optional traffic really fills, it recurs after 4, 16 and 64 s, and then every 2 minutes.
+On a shared device with under 15% of spare throughput, the p99 of acks rises from 0.2 s to 0.4 to 0.9 s.
 
-**Open.** If all disks are ten times as slow for 3 s in every 6, third copies trail in about half of the seeds, as before: a phase looks like a queue. That is part of [K1270](k1270-third-copies-behind-a-standing-queue.md).
+**Open.** If all disks are ten times as slow for 3 s in every 6, third copies trail in about half of the seeds, as before: a phase looks like a queue. So they can if the sync times of all disks drift over seconds. That is part of [K1270](k1270-third-copies-behind-a-standing-queue.md).

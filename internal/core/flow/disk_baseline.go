@@ -9,6 +9,8 @@ const (
 	minMeasurementDuration, minMeasurementSyncCount = 3 * time.Second, 16
 	// A latency stands once it has been high for minStandingDuration and minStandingSyncCount syncs.
 	minStandingDuration, minStandingSyncCount = 600 * time.Millisecond, 8
+	// Both also need highTimeFactor times as long as the latency was high without optional traffic.
+	highTimeFactor = 6
 	// The backoff quadruples with each measurement that leaves no tolerance, as on a device that optional traffic fills.
 	minBaselineBackoff, maxBaselineBackoff = 4 * time.Second, 2 * time.Minute
 	// peakTimeConstant ends the tolerance of a disk that has become faster.
@@ -24,8 +26,6 @@ type diskBaseline struct {
 	// sample is the running measurement, or the last one.
 	sample      latencySample
 	isMeasuring bool
-	// lowAt is the last tick whose latency was in the lower part of the sample's range.
-	lowAt time.Duration
 	// excessStart and excessEnd span the latest series of ticks with an excess.
 	excessStart, excessEnd     time.Duration
 	nextMeasurementAt, backoff time.Duration
@@ -35,9 +35,19 @@ type diskBaseline struct {
 type latencySample struct {
 	startedAt, first, sum, peak time.Duration
 	tickCount                   int
+	// lowAt is the last tick whose latency was in the lower part of the range, and longestHigh the longest time without one.
+	lowAt, longestHigh time.Duration
 }
 
 func (s *latencySample) getMean() time.Duration { return s.sum / time.Duration(max(1, s.tickCount)) }
+
+// recordLevel returns for how long the latency has been in the upper part of the range.
+func (s *latencySample) recordLevel(now, latency, toleratedLatency time.Duration) time.Duration {
+	if latency <= max(s.getMean()+s.peak, toleratedLatency)/2+minQueueDelay {
+		s.lowAt = now
+	}
+	return now - s.lowAt
+}
 
 // update ends a tick with latency, to which optional traffic yields if hasExcess is set.
 func (b *diskBaseline) update(now, elapsed, latency time.Duration, hasExcess bool) {
@@ -47,11 +57,8 @@ func (b *diskBaseline) update(now, elapsed, latency time.Duration, hasExcess boo
 		b.measureTick(now, latency)
 		return
 	}
-	mean := b.sample.getMean()
-	if latency <= max(mean+b.sample.peak, b.toleratedLatency)/2+minQueueDelay {
-		b.lowAt = now
-	}
-	if now-b.lowAt > max(minStandingDuration, minStandingSyncCount*mean, 2*b.toleratedLatency) {
+	s := &b.sample
+	if s.recordLevel(now, latency, b.toleratedLatency) > max(minStandingDuration, minStandingSyncCount*s.getMean(), 2*b.toleratedLatency, highTimeFactor*s.longestHigh) {
 		b.toleratedLatency = 0
 	}
 	if hasExcess {
@@ -75,10 +82,11 @@ func (b *diskBaseline) recordExcess(now time.Duration) {
 func (b *diskBaseline) measureTick(now, latency time.Duration) {
 	s := &b.sample
 	if s.tickCount == 0 || latency < s.first-minQueueDelay/2 { // A queue may still be draining.
-		*s = latencySample{startedAt: now, first: latency}
+		*s = latencySample{startedAt: now, first: latency, lowAt: now}
 	}
 	s.sum, s.peak, s.tickCount = s.sum+latency, max(s.peak, latency), s.tickCount+1
-	if now < s.startedAt+max(minMeasurementDuration, minMeasurementSyncCount*s.getMean()) {
+	s.longestHigh = max(s.longestHigh, s.recordLevel(now, latency, 0))
+	if now < s.startedAt+max(minMeasurementDuration, minMeasurementSyncCount*s.getMean(), highTimeFactor*s.longestHigh) {
 		return
 	}
 	b.backoff = min(max(minBaselineBackoff, 4*b.backoff), maxBaselineBackoff)
@@ -87,7 +95,7 @@ func (b *diskBaseline) measureTick(now, latency time.Duration) {
 	}
 	// A few seconds do not show the highest latency, so the spread counts twice.
 	b.toleratedLatency = max(b.toleratedLatency, s.peak+(s.peak-s.getMean()))
-	b.isMeasuring, b.lowAt, b.nextMeasurementAt, b.excessEnd = false, now, now+b.backoff, 0
+	b.isMeasuring, s.lowAt, b.nextMeasurementAt, b.excessEnd = false, now, now+b.backoff, 0
 }
 
 func updatePeak(peak, sample, elapsed time.Duration) time.Duration {
