@@ -77,6 +77,22 @@ func encodeAnnexB(units [][]byte) []byte {
 	return data
 }
 
+// nalPrefix holds NAL units in Annex B, which are split again only once, for the frame that takes them.
+type nalPrefix struct {
+	data      []byte
+	unitCount int
+}
+
+// appendUnits leaves p unchanged if it would reach maxNALCount or exceed maxConfigurationBytes.
+func (p *nalPrefix) appendUnits(units [][]byte) (isAppended bool) {
+	data := encodeAnnexB(units)
+	if p.unitCount+len(units) >= maxNALCount || len(p.data)+len(data) > maxConfigurationBytes {
+		return false
+	}
+	p.data, p.unitCount = append(p.data, data...), p.unitCount+len(units)
+	return true
+}
+
 // recordParsers return what they can decode of a sequence header, since some encoders write
 // incomplete fields after the parameter sets. The caller checks the units.
 var recordParsers = []func(record []byte) ([][]byte, nalFraming){parseAVCRecord, parseHEVCRecord, parseBareRecord}

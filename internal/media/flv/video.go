@@ -1,7 +1,6 @@
 package flv
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -36,6 +35,8 @@ func (s *nalSyntax) isSlice(unit []byte) bool {
 	return kind == mpegts.NALSlice || kind == mpegts.NALKeyframeSlice
 }
 
+func (s *nalSyntax) isDelimiter(unit []byte) bool { return s.classifyUnit(unit) == mpegts.NALDelimiter }
+
 func (s *nalSyntax) isSPS(unit []byte) bool {
 	return s.classifyUnit(unit) == mpegts.NALSequenceParameters
 }
@@ -61,12 +62,21 @@ type nalConverter struct {
 	// isFramingProven is set by a frame, until the next sequence header: that may come from another encoder.
 	isFramingProven bool
 	// deferredRecord is a sequence header that applies from the next keyframe on.
-	deferredRecord []byte
-	// prefixUnits arrived without a slice, and belong to the next frame. It is in Annex B.
-	prefixUnits []byte
+	deferredRecord *nalRecord
+	// prefixUnits arrived without a slice, and belong to the next frame.
+	prefixUnits nalPrefix
 	// frameMilliseconds is the timestamp of the last frame, if hasFrame is set.
 	frameMilliseconds uint32
 	hasFrame          bool
+}
+
+// nalRecord is a parsed sequence header.
+type nalRecord struct {
+	syntax  *nalSyntax
+	framing nalFraming
+	units   nalPrefix
+	// sequenceSets has each SPS of units.
+	sequenceSets map[string]bool
 }
 
 func newH264Converter() converter {
@@ -79,17 +89,33 @@ func newH265Converter() converter {
 
 func (c *nalConverter) getFormat() streamFormat { return streamFormat{streamType: c.streamType} }
 
-func (c *nalConverter) setConfiguration(record []byte) error {
+func (s *nalSyntax) parseSequenceHeader(record []byte) (*nalRecord, error) {
 	for _, parseRecord := range recordParsers {
 		units, framing := parseRecord(record)
-		c.detectCodec(units)
-		if slices.ContainsFunc(units, c.isSPS) {
-			c.framing, c.isConfigured, c.isFramingProven = framing, true, false
-			c.prefixUnits = encodeAnnexB(units)
-			return nil
+		parsed := &nalRecord{s.detectSyntax(units), framing, nalPrefix{encodeAnnexB(units), len(units)}, map[string]bool{}}
+		for _, unit := range units {
+			if parsed.syntax.isSPS(unit) {
+				parsed.sequenceSets[string(unit)] = true
+			}
+		}
+		if len(parsed.sequenceSets) > 0 {
+			return parsed, nil
 		}
 	}
-	return fmt.Errorf("ignored a sequence header without an SPS, which starts with %#.8x", record)
+	return nil, fmt.Errorf("ignored a sequence header without an SPS, which starts with %#.8x", record)
+}
+
+func (c *nalConverter) setConfiguration(record []byte) error {
+	parsed, err := c.parseSequenceHeader(record)
+	if err == nil {
+		c.applyRecord(parsed)
+	}
+	return err
+}
+
+func (c *nalConverter) applyRecord(record *nalRecord) {
+	c.setSyntax(record.syntax)
+	c.framing, c.prefixUnits, c.isConfigured, c.isFramingProven = record.framing, record.units, true, false
 }
 
 // deferConfiguration is setConfiguration for a record that may precede the last frames of the previous encoder.
@@ -97,10 +123,9 @@ func (c *nalConverter) deferConfiguration(record []byte) error {
 	if !c.hasFrame || !c.parameterSets.IsComplete(c.codec) {
 		return c.setConfiguration(record)
 	}
-	trial := *c
-	err := trial.setConfiguration(record)
+	parsed, err := c.parseSequenceHeader(record)
 	if err == nil {
-		c.deferredRecord = slices.Clone(record)
+		c.deferredRecord = parsed
 	}
 	return err
 }
@@ -108,25 +133,34 @@ func (c *nalConverter) deferConfiguration(record []byte) error {
 // applyDeferredRecord does so if data is a keyframe. One with an SPS of its own may be the previous encoder's.
 func (c *nalConverter) applyDeferredRecord(data []byte) {
 	trial := *c
-	_ = trial.setConfiguration(c.deferredRecord) // deferConfiguration has checked it.
+	trial.applyRecord(c.deferredRecord)
 	units, _ := trial.splitFrame(data)
 	if !slices.ContainsFunc(units, trial.isRandomAccessUnit) {
 		return
 	}
-	if index := slices.IndexFunc(units, trial.isSPS); index < 0 || bytes.Contains(trial.prefixUnits, units[index]) {
-		trial.prefixUnits, trial.deferredRecord = append(trial.prefixUnits, c.prefixUnits...), nil
+	if index := slices.IndexFunc(units, trial.isSPS); index < 0 || c.deferredRecord.sequenceSets[string(units[index])] {
+		trial.prefixUnits = nalPrefix{slices.Concat(trial.prefixUnits.data, c.prefixUnits.data), trial.prefixUnits.unitCount + c.prefixUnits.unitCount}
+		trial.deferredRecord = nil
 		*c = trial
 	} else {
 		c.isFramingProven = false
 	}
 }
 
-// detectCodec uses the SPS and not the tag: before Enhanced RTMP, H.265 was sent under the ID of H.264.
-func (c *nalConverter) detectCodec(units [][]byte) {
+// detectSyntax uses the SPS and not the tag: before Enhanced RTMP, H.265 was sent under the ID of H.264.
+func (s *nalSyntax) detectSyntax(units [][]byte) *nalSyntax {
 	for _, other := range []*nalSyntax{h264Syntax, h265Syntax} {
-		if other != c.nalSyntax && slices.ContainsFunc(units, other.isValidSPS) {
-			*c = nalConverter{nalSyntax: other, framing: c.framing, isConfigured: true}
+		if other != s && slices.ContainsFunc(units, other.isValidSPS) {
+			s = other
 		}
+	}
+	return s
+}
+
+// setSyntax discards the state of another codec.
+func (c *nalConverter) setSyntax(syntax *nalSyntax) {
+	if syntax != c.nalSyntax {
+		*c = nalConverter{nalSyntax: syntax, framing: c.framing, isConfigured: true}
 	}
 }
 
@@ -154,7 +188,7 @@ func (c *nalConverter) splitFrame(data []byte) (units [][]byte, err error) {
 			c.framing, units, invalidBytes = framing, otherUnits, 0
 		}
 	}
-	c.detectCodec(units)
+	c.setSyntax(c.detectSyntax(units))
 	return units, describeInvalidBytes(data, invalidBytes)
 }
 
@@ -164,12 +198,14 @@ func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err err
 	}
 	c.setCopies.AddInput(max(len(frame.data), mpegts.PacketBytes))
 	units, err := c.splitFrame(frame.data)
-	prefixUnits, _ := annexBFraming.splitUnits(c.prefixUnits)
-	units, c.prefixUnits = append(prefixUnits, units...), nil
-	units = slices.DeleteFunc(units, func(unit []byte) bool { return c.classifyUnit(unit) == mpegts.NALDelimiter })
-	for _, unit := range units {
-		c.parameterSets = c.parameterSets.AddUnit(c.codec, unit)
+	units = slices.DeleteFunc(units, c.isDelimiter)
+	if !slices.ContainsFunc(units, c.isSlice) && c.prefixUnits.appendUnits(units) {
+		c.addParameterSets(units)
+		return accessUnit{isContinuation: true}, err
 	}
+	prefixUnits, _ := annexBFraming.splitUnits(c.prefixUnits.data)
+	units, c.prefixUnits = append(slices.DeleteFunc(prefixUnits, c.isDelimiter), units...), nalPrefix{}
+	c.addParameterSets(units)
 	sliceIndex := slices.IndexFunc(units, c.isSlice)
 	converted.isContinuation = sliceIndex < 0 || (c.hasFrame && frame.milliseconds == c.frameMilliseconds && !c.isFirstSlice(units[sliceIndex]))
 	if !converted.isContinuation {
@@ -178,10 +214,13 @@ func (c *nalConverter) convertFrame(frame packet) (converted accessUnit, err err
 		units = c.addFrameHeaders(units, converted.isRandomAccess)
 	}
 	converted.data = encodeAnnexB(units)
-	if sliceIndex < 0 && len(units) < maxNALCount && len(converted.data) <= maxConfigurationBytes {
-		c.prefixUnits, converted.data = converted.data, nil
-	}
 	return converted, err
+}
+
+func (c *nalConverter) addParameterSets(units [][]byte) {
+	for _, unit := range units {
+		c.parameterSets = c.parameterSets.AddUnit(c.codec, unit)
+	}
 }
 
 func (c *nalConverter) isRandomAccessUnit(unit []byte) bool {
