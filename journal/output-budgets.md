@@ -22,10 +22,11 @@ A step is bounded by a limit in [limits.md](../docs/limits.md#frames).
 - The first CPU share of MP4 changed nothing: the ack delay stayed at 0.21 s. It was a package variable, so it counted the machine's 32 CPUs before `max_cpu_count` applied.
   With the share of two CPUs the median is 18 ms.
 - Allocation is not all work. After an error, the demultiplexer sorted its queue again for each remaining packet, which allocates nothing. Only the test's duration showed it.
+- Repeated parsing in RTMP ingest seemed to cost only its own connection. Eight such connections delayed every ack of the node ([K1490](bugs/k1490-rtmp-ingest-repeats-work.md)).
 
 **Not charged.** A reply with a file of `live.m3u8` is charged only after 5 s, so that ordinary ones cost a timer and no lock. The encoding of a part takes twice its size for one step.
 The index of an MP4 file takes 23 bytes per frame in the temporary directory.
-`flv.nalConverter` splits up to 64 KiB of units without a slice again for each further such message, which costs the publisher's connection CPU time but no memory.
+Slow replies know no token, and count a shared file once per viewer. The muxing for each RTMP or SRT reader has no CPU share.
 
 **Checks.** Removing any of six mechanisms fails the tests of odd streams: the limits on copies of sets, on the frames of a PES packet and on silence, the copy of each audio frame,
 the search of only new bytes, and the reuse of descriptions. Ten minutes each of `FuzzDemuxer` (0.6 million inputs), `FuzzOutputs` (0.9) and `FuzzRemuxer` (4.1) found nothing.

@@ -21,6 +21,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/forward"
 	"github.com/covey-live/baton/internal/media/hls"
@@ -266,8 +267,32 @@ func TestBudgetCountsTheMemoryOfOddStreams(t *testing.T) {
 			}
 			return nil
 		})
-		require.Less(t, maxHeldBytes, 24<<20)
+		require.Less(t, maxHeldBytes, mp4.MaxUsualHeldBytes)
 	})
+}
+
+func TestLargestPicturesFitTheMemoryOfAnMP4File(t *testing.T) {
+	frames := mediatest.ListOddFrames("constant time")
+	template := frames[slices.IndexFunc(frames, (*demux.Frame).IsJoinPoint)].Payload
+	for _, pictureBytes := range []int{2 << 20, 4_200_000, 6_000_000, 8<<20 - 1000} {
+		var muxer mpegts.Muxer
+		var data []byte
+		payload := template
+		payload.Data = slices.Concat(payload.Data, bytes.Repeat([]byte{0x55}, pictureBytes))
+		for range 3 {
+			payload.DecodeTicks += mpegts.ClockRate
+			payload.PresentationTicks = payload.DecodeTicks
+			data = muxer.AppendPayload(data, payload)
+		}
+		var chunks []protocol.Chunk
+		for part := range slices.Chunk(data, protocol.MaxPayloadBytes) {
+			chunks = append(chunks, protocol.NewChunk(protocol.Offset(len(chunks)*protocol.MaxPayloadBytes), part))
+		}
+		maxHeldBytes := 0
+		require.NoError(t, writeMP4(t, chunks, false, func(heldBytes int) error { maxHeldBytes = max(maxHeldBytes, heldBytes); return nil }))
+		require.Greater(t, maxHeldBytes, pictureBytes)
+		require.Less(t, maxHeldBytes, mp4.MaxUsualHeldBytes)
+	}
 }
 
 func TestMP4WorkStopsAtTheFirstRefusedStep(t *testing.T) {

@@ -119,7 +119,7 @@ func (d *Demuxer) GetEndOffset() protocol.Offset { return d.endOffset }
 func (d *Demuxer) CountHeldBytes() int {
 	byteCount := d.earlyBytes + d.queuedBytes + cap(d.marks)*markBytes + cap(d.framer.GetPending())
 	for index := range d.tracks {
-		byteCount += cap(d.tracks[index].pes.data) + cap(d.tracks[index].remainder)
+		byteCount += cap(d.tracks[index].pes.data) + cap(d.tracks[index].remainder) + d.tracks[index].setBytes
 	}
 	return byteCount
 }

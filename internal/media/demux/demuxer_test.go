@@ -126,6 +126,11 @@ func FuzzDemuxer(f *testing.F) {
 	})
 }
 
+func TestNewPPSInEachPictureIsWithinTheLimits(t *testing.T) {
+	frames := demultiplex(t, mediatest.GenerateOddStream("changing parameter sets", 1).Chunks)
+	require.Greater(t, len(frames), 1000)
+}
+
 func TestLimitsAdmitTheExtremesOfRealEncoders(t *testing.T) {
 	testenv.SkipSlowTest(t)
 	for options, expectedCount := range map[string]int{

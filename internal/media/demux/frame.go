@@ -28,7 +28,7 @@ const (
 // pointer until it changes.
 type Format struct {
 	Codec mpegts.Codec
-	// VPS, SPS and PPS are the parameter sets of H.264 and H.265.
+	// VPS, SPS and PPS are the parameter sets of H.264 and H.265, as of the last keyframe or complete collection.
 	VPS, SPS, PPS [][]byte
 	// SampleRate and ChannelCount are set for AAC, Opus, MP2 and MP3.
 	SampleRate, ChannelCount int

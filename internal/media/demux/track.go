@@ -10,6 +10,9 @@ const (
 	maxAudioPESBytes = 1 << 20
 )
 
+// maxReusedBytes is the largest PES buffer that outlasts its frame, which has a copy of the data.
+const maxReusedBytes = 2 << 20
+
 // track is the state of one elementary stream.
 type track struct {
 	index  int
@@ -20,6 +23,9 @@ type track struct {
 	// sets are the parameter sets that a decoder holds. hasKeyframe is set once it can decode.
 	sets        mpegts.ParameterSets
 	hasKeyframe bool
+	// setBytes is the memory of sets. isFormatStale is set if they have changed since format.
+	setBytes      int
+	isFormatStale bool
 	// splitsFrames is set once a frame has had several PES packets. The end of one then shows nothing.
 	splitsFrames bool
 	// remainder belongs to the frame that the next PES packet completes: the start of an audio frame,
@@ -90,5 +96,8 @@ func (d *Demuxer) completePES(t *track) {
 		d.setError(d.parseVideo(t, frame))
 	} else {
 		d.setError(d.parseAudio(t, frame))
+	}
+	if cap(t.pes.data) > maxReusedBytes {
+		t.pes.data = []byte{} // nil means that no PES packet has preceded the next.
 	}
 }

@@ -17,7 +17,7 @@ const (
 
 var (
 	errTooManyUnits = protocol.Errorf(protocol.CodeBadRequest, "a picture of the stream has more than %d NAL units", maxFrameUnits)
-	errSetCopies    = protocol.Errorf(protocol.CodeBadRequest, "the parameter sets of the stream, with their changes and their copies for keyframes, exceed %d bytes plus %d times its size",
+	errSetCopies    = protocol.Errorf(protocol.CodeBadRequest, "the parameter sets of the stream, with their copies for keyframes, exceed %d bytes plus %d times its size",
 		mpegts.MaxCopiedSetBytes, mpegts.MaxSetCopyRatio)
 )
 
@@ -73,12 +73,15 @@ func (t *track) inspectUnits(frame *Frame, setCopies *mpegts.SetCopyLimiter) (ha
 			break
 		}
 	}
-	err = t.updateSets(sets, setCopies)
-	if err != nil {
-		return false, err
-	}
+	t.updateSets(sets)
 	frame.IsKeyframe = frame.IsKeyframe || (isIntra && hasSPS) || (t.pes.isRandomAccess && (isIntra || hasSPS))
 	frame.IsKeyframe = frame.IsKeyframe && t.sets.IsComplete(codec)
+	if t.isFormatStale && (frame.IsKeyframe || sets.IsComplete(codec)) {
+		err = t.updateFormat(setCopies)
+		if err != nil {
+			return false, err
+		}
+	}
 	if hasSlice && frame.IsKeyframe && !sets.IsComplete(codec) {
 		if !setCopies.AdmitCopy(t.sets) {
 			return false, errSetCopies
@@ -94,19 +97,33 @@ func (t *track) inspectUnits(frame *Frame, setCopies *mpegts.SetCopyLimiter) (ha
 
 // updateSets forgets the earlier sets once a frame has a complete new collection, so that the format does not
 // depend on where the Demuxer started.
-func (t *track) updateSets(sets mpegts.ParameterSets, setCopies *mpegts.SetCopyLimiter) error {
-	codec := t.entry.Codec
-	isComplete := sets.IsComplete(codec)
+func (t *track) updateSets(sets mpegts.ParameterSets) {
+	isComplete := sets.IsComplete(t.entry.Codec)
 	if t.sets.Includes(sets) && (!isComplete || len(sets) == len(t.sets)) {
-		return nil
+		return
 	}
-	if !isComplete {
-		sets = t.sets.Merge(sets)
+	t.isFormatStale = true
+	if isComplete || t.sets == nil {
+		t.sets, t.setBytes = sets, sets.CountBytes()
+		return
 	}
+	for key, unit := range sets {
+		if replaced, found := t.sets[key]; found {
+			t.setBytes += len(unit) - len(replaced)
+		} else {
+			t.setBytes += mpegts.ParameterSets{key: unit}.CountBytes()
+		}
+		t.sets[key] = unit
+	}
+}
+
+// updateFormat copies all sets. A change of some between two keyframes needs no copy, because its frame carries it.
+func (t *track) updateFormat(setCopies *mpegts.SetCopyLimiter) error {
+	codec, sets := t.entry.Codec, t.sets
 	if !setCopies.AdmitCopy(sets) {
 		return errSetCopies
 	}
-	t.sets, t.format = sets, &Format{Codec: codec, setBytes: sets.CountBytes()}
+	t.format, t.isFormatStale = &Format{Codec: codec, setBytes: t.setBytes}, false
 	lists := [...]*[][]byte{mpegts.NALVideoParameters: &t.format.VPS, mpegts.NALSequenceParameters: &t.format.SPS, mpegts.NALPictureParameters: &t.format.PPS}
 	for _, unit := range splitUnits(codec, sets.EncodeUnits()) {
 		list := lists[mpegts.ClassifyNAL(codec, unit[0])]

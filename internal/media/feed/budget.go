@@ -9,8 +9,12 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
+// minExcessDivisor keeps tenants of similar sizes from evicting each other in turns: at a node's limit, each that holds
+// less than another by MaxBytes/minExcessDivisor is admitted, and no other.
+const minExcessDivisor = 16
+
 // Budget bounds the memory that the outputs of a node hold for their streams, and their CPU time. Above MaxBytes
-// it evicts the largest account, whichever has grown. It is safe for concurrent use.
+// it evicts the largest account of the tenant that holds most, whichever has grown. It is safe for concurrent use.
 type Budget struct {
 	MaxBytes int64
 	// CPUShare may be nil.
@@ -25,12 +29,35 @@ type Budget struct {
 // GetUsedBytes returns the usage of all accounts.
 func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
 
-// CheckAdmission refuses a further stream above three quarters of MaxBytes. The rest lets the admitted ones grow.
-func (b *Budget) CheckAdmission() error {
-	if usedBytes := b.GetUsedBytes(); usedBytes > b.MaxBytes/4*3 {
-		return b.newError(usedBytes)
+// CheckAdmission refuses a further stream above three quarters of MaxBytes, unless another tenant holds much more than
+// tenant. The rest lets the admitted ones grow.
+func (b *Budget) CheckAdmission(tenant string) error {
+	usedBytes := b.GetUsedBytes()
+	if usedBytes <= b.MaxBytes/4*3 {
+		return nil
 	}
-	return nil
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	tenantBytes, largestTenant, _ := b.sumTenantBytes()
+	if tenantBytes[largestTenant]-tenantBytes[tenant] > b.MaxBytes/minExcessDivisor {
+		return nil
+	}
+	return b.newError(usedBytes)
+}
+
+// sumTenantBytes omits the evicted accounts. It requires the mutex.
+func (b *Budget) sumTenantBytes() (tenantBytes map[string]int64, largestTenant string, totalBytes int64) {
+	tenantBytes = map[string]int64{}
+	for account, isEvicted := range b.accounts {
+		if usedBytes := account.usedBytes.Load(); !isEvicted {
+			totalBytes += usedBytes
+			tenantBytes[account.tenant] += usedBytes
+			if tenantBytes[account.tenant] > tenantBytes[largestTenant] {
+				largestTenant = account.tenant
+			}
+		}
+	}
+	return tenantBytes, largestTenant, totalBytes
 }
 
 func (b *Budget) newError(usedBytes int64) error {
@@ -41,14 +68,11 @@ func (b *Budget) newError(usedBytes int64) error {
 func (b *Budget) evictLargestAccount() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	_, largestTenant, totalBytes := b.sumTenantBytes()
 	var largest *Account
-	var totalBytes, largestBytes int64
 	for account, isEvicted := range b.accounts {
-		if usedBytes := account.usedBytes.Load(); !isEvicted {
-			totalBytes += usedBytes
-			if usedBytes > largestBytes {
-				largest, largestBytes = account, usedBytes
-			}
+		if !isEvicted && account.tenant == largestTenant && (largest == nil || account.usedBytes.Load() > largest.usedBytes.Load()) {
+			largest = account
 		}
 	}
 	if totalBytes > b.MaxBytes {
@@ -62,13 +86,14 @@ type Account struct {
 	// Pacer must be paused before each wait for I/O.
 	*budget.Pacer
 	budget    *Budget
+	tenant    string
 	cancel    context.CancelCauseFunc
 	usedBytes atomic.Int64
 }
 
-// OpenAccount returns an account without usage, and a context that ends with protocol.CodeOverloaded at its eviction.
+// OpenAccount returns an empty account for the tenant of ctx, and a context that ends with protocol.CodeOverloaded at its eviction.
 func (b *Budget) OpenAccount(ctx context.Context) (context.Context, *Account) {
-	account := &Account{Pacer: budget.NewPacer(b.CPUShare), budget: b}
+	account := &Account{Pacer: budget.NewPacer(b.CPUShare), budget: b, tenant: budget.GetTenant(ctx)}
 	ctx, account.cancel = context.WithCancelCause(ctx)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -16,6 +16,7 @@ import (
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	tenancy "github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -145,9 +146,35 @@ func TestBudgetRefusesAFurtherStreamAndEvictsTheLargestAccount(t *testing.T) {
 		require.NoError(t, other.ChargeStep(ctx, 1<<30))
 		_, _, err := hub.Subscribe(t.Context(), "sports")
 		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
+		subscribe(t, hub, "news") // A further reader of an admitted stream needs no memory.
 		_, err = readPictures(t, admitted, 200)
 		require.ErrorIs(t, err, io.EOF)
 		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(context.Cause(ctx)))
+	})
+}
+
+func TestTenantThatHoldsMostYieldsToOthers(t *testing.T) {
+	budget := &feed.Budget{MaxBytes: 100 << 20}
+	runWithHub(t, budget, io.EOF, func(t *testing.T, hub *feed.Hub) {
+		chargeTenant := func(tenant string, byteCount int) context.Context {
+			ctx, account := budget.OpenAccount(tenancy.WithTenant(t.Context(), tenant))
+			t.Cleanup(account.Close)
+			require.NoError(t, account.ChargeStep(ctx, byteCount))
+			return ctx
+		}
+		for range 14 {
+			require.NoError(t, budget.CheckAdmission("site"))
+			chargeTenant("site", 5<<20)
+		}
+		largest := chargeTenant("site", 10<<20)
+		_, _, err := hub.Subscribe(tenancy.WithTenant(t.Context(), "site"), "news")
+		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
+		_, release, err := hub.Subscribe(tenancy.WithTenant(t.Context(), "other"), "news")
+		require.NoError(t, err)
+		release()
+		require.NoError(t, largest.Err())
+		chargeTenant("other", 25<<20)
+		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(context.Cause(largest)))
 	})
 }
 

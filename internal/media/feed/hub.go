@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -37,9 +38,9 @@ func NewHub(open OpenFunc, budget *Budget) *Hub {
 	return &Hub{open: open, budget: budget, feeds: map[string]*sharedFeed{}}
 }
 
-// Subscribe waits until the log of stream is open. The caller must call release.
+// Subscribe waits until the log of stream is open. A new Feed counts for the tenant of ctx. The caller must call release.
 func (h *Hub) Subscribe(ctx context.Context, stream string) (subscription *Subscription, release func(), err error) {
-	shared, err := h.acquireFeed(stream)
+	shared, err := h.acquireFeed(stream, budget.GetTenant(ctx))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -73,16 +74,16 @@ func (h *Hub) CountFeeds() int {
 // Wait returns once every subscription is released and its source is closed.
 func (h *Hub) Wait() { h.runners.Wait() }
 
-func (h *Hub) acquireFeed(stream string) (*sharedFeed, error) {
+func (h *Hub) acquireFeed(stream, tenant string) (*sharedFeed, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	shared, found := h.feeds[stream]
 	if !found {
-		err := h.budget.CheckAdmission()
+		err := h.budget.CheckAdmission(tenant)
 		if err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithCancel(context.Background())
+		ctx, cancel := context.WithCancel(budget.WithTenant(context.Background(), tenant))
 		shared = &sharedFeed{Feed: New(), cancel: cancel, opened: make(chan struct{})}
 		h.feeds[stream] = shared
 		h.runners.Go(func() { h.runFeed(ctx, stream, shared) })

@@ -15,6 +15,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/hls"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -138,7 +139,7 @@ func (s *Service) waitForFile(ctx context.Context, key windowKey, file File) (pi
 }
 
 func (s *Service) openWindow(ctx context.Context, key windowKey) (*window, *Playlist, error) {
-	w, err := s.findWindow(key)
+	w, err := s.findWindow(key, budget.GetTenant(ctx))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -153,7 +154,7 @@ func (s *Service) openWindow(ctx context.Context, key windowKey) (*window, *Play
 	return w, playlist, err
 }
 
-func (s *Service) findWindow(key windowKey) (*window, error) {
+func (s *Service) findWindow(key windowKey, tenant string) (*window, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	w, found := s.windows[key]
@@ -161,14 +162,14 @@ func (s *Service) findWindow(key windowKey) (*window, error) {
 		if s.ctx.Err() != nil {
 			return nil, context.Cause(s.ctx)
 		}
-		err := s.Budget.CheckAdmission()
+		err := s.Budget.CheckAdmission(tenant)
 		if err != nil {
 			return nil, err
 		}
 		w = newWindow(s, key)
 		s.windows[key] = w
 		s.runners.Go(func() {
-			w.run(s.ctx)
+			w.run(budget.WithTenant(s.ctx, tenant))
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.removeWindow(w)

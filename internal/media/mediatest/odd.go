@@ -42,6 +42,13 @@ var OddShapes = map[string]func(*oddWriter) int{
 		}
 		return 200
 	},
+	"changing sets of keyframes": func(w *oddWriter) int {
+		w.writeSets(255, w.random.IntN(100))
+		for index := range w.drawCount(2000) {
+			w.writePicture(encodePPS(1, index%2), keyframeSlice)
+		}
+		return 200
+	},
 	"video without slices": func(w *oddWriter) int {
 		for range w.drawCount(4000) {
 			w.writePicture(slices.Repeat([][]byte{fillerUnit}, 30)...)

@@ -20,6 +20,10 @@ const (
 	dataHeaderBytes = 16
 )
 
+// MaxUsualHeldBytes is what a File holds with pictures and chunks of the largest sizes. It holds more only if
+// many frames wait for an incomplete PES packet.
+const MaxUsualHeldBytes = 16 << 20
+
 var errChangedInput = errors.New("the second read of the range has other frames than the first")
 
 // Chunks yields consecutive chunks of a stream. An error is the last value.

@@ -61,6 +61,10 @@ func (f *Framer) scanInput(data []byte, isFinal bool, visit func([]byte, SpanKin
 		visit(data[:size], kind)
 		data, f.hasSpan[kind] = data[size:], true
 	}
+	const maxReusedBytes = 1 << 20
+	if cap(f.pending) > maxReusedBytes {
+		f.pending = nil
+	}
 	f.pending = append(f.pending[:0], data...)
 }
 

@@ -32,10 +32,10 @@ func getConnection(r *http.Request) net.Conn {
 
 // activateConnection exempts the connection from eviction until the end of r, which is authorized
 // for action. It fails at the node's connection limit, except for the actions that revoke the credentials
-// which fill the node: such a request continues on an idle connection.
-func activateConnection(r *http.Request, action auth.Action) error {
+// which fill the node: such a request continues on an idle connection. A read counts for tenant.
+func activateConnection(r *http.Request, action auth.Action, tenant string) error {
 	if action == auth.ActionRead {
-		return connlimit.Activate(getConnection(r), connlimit.PriorityLow)
+		return connlimit.ActivateReader(getConnection(r), tenant)
 	}
 	err := connlimit.Activate(getConnection(r), connlimit.PriorityHigh)
 	if action == auth.ActionAdmin || action == auth.ActionKeys {

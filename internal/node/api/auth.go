@@ -28,7 +28,7 @@ func (s *Server) authorizeRequest(r *http.Request, stream string, action auth.Ac
 	if stream == auth.AllStreams && claims.Allows(stream, auth.ActionAdmin) {
 		action = auth.ActionAdmin
 	}
-	return claims, activateConnection(r, action)
+	return claims, activateConnection(r, action, claims.GetRootID())
 }
 
 // authorizeStream validates the path value "name", and checks that the request may perform action

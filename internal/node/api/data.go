@@ -11,7 +11,7 @@ import (
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/core/read"
-	"github.com/covey-live/baton/internal/node/logreader"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -45,7 +45,7 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	ctx, release := s.Keyring.BindContext(logreader.WithTenant(r.Context(), claims.GetRootID()), claims)
+	ctx, release := s.Keyring.BindContext(budget.WithTenant(r.Context(), claims.GetRootID()), claims)
 	defer release()
 	source, err := s.openDataRange(ctx, stream, requested, func(source dataSource) error { return format.prepareReply(ctx, r, source, follow) })
 	if err != nil {

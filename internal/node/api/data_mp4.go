@@ -14,7 +14,6 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/mp4"
-	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
@@ -23,8 +22,8 @@ const (
 	// maxMP4Files bounds the demultiplexers and the temporary files of a node.
 	maxMP4Files = 32
 	mp4CPUShare = 0.5
-	// maxMP4FrameBytes lets each file hold 8 MiB. A 6 Mbps stream takes 0.5.
-	maxMP4FrameBytes = 256 << 20
+	// maxMP4FrameBytes fits all files with the largest pictures. A 6 Mbps stream takes 0.5 MiB.
+	maxMP4FrameBytes = maxMP4Files * mp4.MaxUsualHeldBytes
 )
 
 var (
@@ -52,7 +51,7 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 	if requested.follow {
 		return protocol.Errorf(protocol.CodeBadRequest, "an MP4 file starts with the index of all its frames, so it excludes follow=true; use hls/live.m3u8")
 	}
-	ctx, releaseBinding := s.Keyring.BindContext(logreader.WithTenant(r.Context(), claims.GetRootID()), claims)
+	ctx, releaseBinding := s.Keyring.BindContext(budget.WithTenant(r.Context(), claims.GetRootID()), claims)
 	defer releaseBinding()
 	ctx, releaseSlot, err := mp4Files.AcquireSlot(ctx, claims.GetRootID())
 	if err != nil {

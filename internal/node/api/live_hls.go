@@ -10,6 +10,7 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/media/llhls"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -33,7 +34,7 @@ func (s *Server) sendLivePlaylist(w http.ResponseWriter, r *http.Request) error 
 	if err != nil {
 		return err
 	}
-	ctx, release := s.Keyring.BindContext(r.Context(), claims)
+	ctx, release := s.Keyring.BindContext(budget.WithTenant(r.Context(), claims.GetRootID()), claims)
 	defer release()
 	playlist, err := s.LiveHLS.GetPlaylist(ctx, stream, position)
 	err = cmp.Or(context.Cause(ctx), err)

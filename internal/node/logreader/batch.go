@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -33,16 +34,9 @@ const (
 
 var errBulkLimit = protocol.Errorf(protocol.CodeOverloaded, "the node is sending %d bytes of reads behind the live end, which is its limit: this one waited for %v", maxBulkBytes, admissionTimeout)
 
-type tenantKey struct{}
-
-// WithTenant attributes the memory of the reads with the returned context to tenant. Other reads count for their stream.
-func WithTenant(ctx context.Context, tenant string) context.Context {
-	return context.WithValue(ctx, tenantKey{}, tenant)
-}
-
+// getTenant lets a read without a tenant count for its stream.
 func getTenant(ctx context.Context, stream string) string {
-	tenant, _ := ctx.Value(tenantKey{}).(string)
-	return cmp.Or(tenant, stream)
+	return cmp.Or(budget.GetTenant(ctx), stream)
 }
 
 // batchKey holds the arguments of one read.Service.Read, or of FollowBroadcast if end is read.NoEnd.

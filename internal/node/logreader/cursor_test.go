@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -215,12 +216,12 @@ func TestOneTenantCannotTakeAllReadMemory(t *testing.T) {
 		var err error
 		for index := protocol.Offset(1); err == nil; index++ {
 			startTime := time.Now()
-			err = openCursor(table, index*protocol.MaxPayloadBytes-100_000).WaitForChunks(WithTenant(t.Context(), "site"), nil)
+			err = openCursor(table, index*protocol.MaxPayloadBytes-100_000).WaitForChunks(budget.WithTenant(t.Context(), "site"), nil)
 			require.True(t, err == nil || time.Since(startTime) < admissionTimeout+time.Second)
 		}
 		require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(err))
 		require.InDelta(t, maxBulkBytes, table.bulkBytes, 1<<20)
-		require.NoError(t, openCursor(table, 0).WaitForChunks(WithTenant(t.Context(), "other"), nil))
+		require.NoError(t, openCursor(table, 0).WaitForChunks(budget.WithTenant(t.Context(), "other"), nil))
 	})
 }
 

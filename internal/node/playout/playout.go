@@ -142,7 +142,7 @@ func (s *Service) serveReader(ctx context.Context, request media.Request, claims
 		return err
 	}
 	defer leave()
-	ctx, unbind := s.keyring.BindContext(ctx, claims)
+	ctx, unbind := s.keyring.BindContext(budget.WithTenant(ctx, claims.GetRootID()), claims)
 	defer unbind()
 	subscription, release, err := s.subscribe(ctx, request.Stream)
 	if err != nil {
@@ -167,7 +167,7 @@ func (s *Service) admitReader(ctx context.Context, request media.Request, claims
 	if err == nil {
 		_ = tcpsocket.LimitUnsentBytes(socket, maxUnsentBytes) // Only Linux has the option.
 	}
-	return ctx, func() {}, connlimit.Activate(request.Conn, connlimit.PriorityLow)
+	return ctx, func() {}, connlimit.ActivateReader(request.Conn, claims.GetRootID())
 }
 
 // subscribe refuses an ended broadcast, whose last seconds a mixer that reconnects would otherwise loop.

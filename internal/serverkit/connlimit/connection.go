@@ -67,7 +67,15 @@ type connection struct {
 
 // Activate marks conn as active until Deactivate or Close, or fails with protocol.CodeOverloaded.
 // It does nothing unless conn is an idle connection from WrapListener.
-func Activate(conn net.Conn, priority Priority) error {
+func Activate(conn net.Conn, priority Priority) error { return activateConnection(conn, priority, "") }
+
+// ActivateReader is Activate with PriorityLow. At the limit it closes the newest reader of the tenant that has most,
+// if that has at least two more than tenant.
+func ActivateReader(conn net.Conn, tenant string) error {
+	return activateConnection(conn, PriorityLow, tenant)
+}
+
+func activateConnection(conn net.Conn, priority Priority, tenant string) error {
 	c, found := findLayer[*connection](conn)
 	if !found {
 		return nil
@@ -77,12 +85,12 @@ func Activate(conn net.Conn, priority Priority) error {
 	if c.state != stateIdle {
 		return nil
 	}
-	err := c.limiter.addActive(priority)
+	untrack, err := c.limiter.addActive(c.Conn, priority, tenant)
 	if err != nil {
 		return err
 	}
 	c.leaveState()
-	c.state, c.untrack = stateActive, c.limiter.removeActive
+	c.state, c.untrack = stateActive, untrack
 	return nil
 }
 

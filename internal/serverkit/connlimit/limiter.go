@@ -5,7 +5,7 @@
 // that has been idle for longest is closed instead.
 //
 // Invariants:
-//   - This package never closes an active connection to make room.
+//   - This package closes an active connection only for a reader whose tenant has at least two fewer than its own.
 //   - Active and idle connections together use at most 3/4 of the descriptor limit.
 package connlimit
 
@@ -64,6 +64,7 @@ type Limiter struct {
 
 	mutex       sync.Mutex
 	activeCount int
+	readers     readerTable
 }
 
 // idleList holds an io.Closer for each idle connection, oldest first. The limiter's mutex guards it.
@@ -81,6 +82,7 @@ func New(maxConnections, descriptorLimit int, registerer prometheus.Registerer) 
 		idle:           idleList{maxCount: min(maxIdleConnections, descriptorLimit/4)},
 		idleQUIC:       idleList{maxCount: maxIdleQUICConnections},
 		handshakes:     budget.NewCPUShare("TLS handshakes", handshakeCPUShare),
+		readers:        readerTable{tenants: map[string]*tenantReaders{}},
 		handshakeRanks: sourceRanks{sources: map[netip.Prefix]*queuedSource{}},
 		drops: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "baton_connections_dropped_total", Help: "Inbound connections that a limit closed or refused, by reason.",
@@ -129,7 +131,14 @@ func (l *Limiter) trackIdle(idle *idleList, conn io.Closer) (untrack func()) {
 	}
 }
 
-func (l *Limiter) addActive(priority Priority) error {
+// addActive counts socket, for tenant if priority is PriorityLow, until untrack is called.
+func (l *Limiter) addActive(socket io.Closer, priority Priority, tenant string) (untrack func(), err error) {
+	var preempted *activeReader
+	defer func() {
+		if preempted != nil {
+			preempted.socket.Close()
+		}
+	}()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	limit := l.maxActiveCount
@@ -138,10 +147,31 @@ func (l *Limiter) addActive(priority Priority) error {
 	}
 	if l.activeCount >= limit {
 		l.drops.WithLabelValues(reasonMaxConnections).Inc()
-		return protocol.Errorf(protocol.CodeOverloaded, "the node has %d active connections; max_connections and its descriptor limit allow %d for this request", l.activeCount, limit)
+		if priority == PriorityLow {
+			preempted = l.readers.findPreemptibleReader(tenant)
+		}
+		if preempted == nil {
+			return nil, protocol.Errorf(protocol.CodeOverloaded, "the node has %d active connections; max_connections and its descriptor limit allow %d for this request", l.activeCount, limit)
+		}
+		l.readers.removeReader(preempted)
+		l.activeCount--
 	}
 	l.activeCount++
-	return nil
+	if priority != PriorityLow {
+		return l.removeActive, nil
+	}
+	reader := l.readers.addReader(tenant, socket)
+	return func() { l.removeReader(reader) }, nil
+}
+
+// removeReader ignores a preempted reader.
+func (l *Limiter) removeReader(reader *activeReader) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if reader.element != nil {
+		l.readers.removeReader(reader)
+		l.activeCount--
+	}
 }
 
 func (l *Limiter) removeActive() {

@@ -67,6 +67,24 @@ func TestReadersLeaveConnectionsToPublishers(t *testing.T) {
 	require.NoError(t, Activate(fifth, PriorityHigh))
 }
 
+func TestReaderReplacesOneOfTheTenantThatHasMost(t *testing.T) {
+	limiter := New(8, 1000, nil) // It allows 6 readers.
+	listener := openListener(t, limiter, nil)
+	var conns []net.Conn
+	var admissions, openStates []bool
+	for _, tenant := range "aaaaaaabbbbc" {
+		_, conn := openConnection(t, listener)
+		conns, admissions = append(conns, conn), append(admissions, ActivateReader(conn, string(tenant)) == nil)
+	}
+	for _, conn := range conns {
+		openStates = append(openStates, isOpen(conn))
+		conn.Close()
+	}
+	require.Equal(t, []bool{true, true, true, true, true, true, false, true, true, true, false, true}, admissions)
+	require.Equal(t, []bool{true, true, false, false, false, false, true, true, true, true, true, true}, openStates)
+	require.Zero(t, limiter.activeCount+len(limiter.readers.tenants)+len(limiter.readers.ranks))
+}
+
 // writeOnlyConn makes a TLS client stop after its ClientHello.
 type writeOnlyConn struct{ net.Conn }
 
