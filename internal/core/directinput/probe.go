@@ -27,11 +27,13 @@ type Reply struct {
 	// MediaTime is the duration of those chunks. Backlog estimates how much more the encoder has produced.
 	MediaTime time.Duration `cbor:"4,keyasint,omitempty"`
 	Backlog   time.Duration `cbor:"5,keyasint,omitempty"`
+	// IsBetweenMessages is set if the connection is known to wait with no part of a message.
+	IsBetweenMessages bool `cbor:"6,keyasint,omitempty"`
 	// Host is the IP address of the encoder.
 	Host []byte `cbor:"7,keyasint,omitempty"`
 	// HasEncoderClosed is set if the node has all the input of the connection.
 	HasEncoderClosed bool `cbor:"8,keyasint,omitempty"`
-	// CanDisconnect accompanies HasSession. Without it, an end on a node of release 4 fences stalled input. Keys 6 and 9 are retired.
+	// CanDisconnect accompanies HasSession. Without it, an end on a node of release 4 fences stalled input. Key 9 is retired.
 	CanDisconnect bool            `cbor:"10,keyasint,omitempty"`
 	Committed     protocol.Offset `cbor:"11,keyasint,omitempty"`
 	// IsComplete is set once the session has committed all its input, and will get no more.

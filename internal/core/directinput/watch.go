@@ -19,6 +19,9 @@ const (
 	// MaxBacklogBytes exceeds Linux's largest default TCP buffers, so an encoder that delivers more
 	// is still sending.
 	MaxBacklogBytes = 48 << 20
+	// minIdlePercent of the probes between two messages show an idle link. The packets of a backlog are
+	// full, and rarely end with a message.
+	minIdlePercent = 60
 )
 
 // PublisherState is the result of a watch.
@@ -73,6 +76,8 @@ type Watch struct {
 	hasProgress bool
 	// backlogEnd is the media time that the encoder had reached when the watch began.
 	backlogEnd time.Duration
+	// idleReplyCount of replyCount replies were between two messages.
+	replyCount, idleReplyCount int
 }
 
 // AddReply returns the state that the replies so far suggest, and whether it is final.
@@ -110,11 +115,25 @@ func (w *Watch) AddReply(reply Reply) (state PublisherState, isDecided bool) {
 	}
 }
 
-// detectBacklog reports whether to wait for an RTMP publisher that is behind real time, so that its frames precede
-// those of its next connection. Without that wait they become a remainder. libsrt gives up after 3 s.
+// detectBacklog reports whether to wait for an RTMP publisher that is behind real time. It is slow, or has
+// a backlog on its own host. A proxy that queues whole messages makes even the latter's link look idle, so
+// the wait is the longer, the likelier it is that the caller is the same encoder after its close. After a wrong guess, the
+// backlog becomes a remainder.
 func (w *Watch) detectBacklog(reply Reply) bool {
+	w.replyCount++
+	if reply.IsBetweenMessages {
+		w.idleReplyCount++
+	}
+	isLinkIdle := 100*w.idleReplyCount >= minIdlePercent*w.replyCount
 	isOtherHost := w.CallerHost != nil && reply.Host != nil && !bytes.Equal(w.CallerHost, reply.Host)
-	return reply.MediaTime < w.backlogEnd && !isOtherHost && !w.IsSRTCaller
+	switch {
+	case reply.MediaTime >= w.backlogEnd, isOtherHost && w.IsSRTCaller: // libsrt gives up after 3 s.
+		return false
+	case isOtherHost || w.IsSRTCaller:
+		return !isLinkIdle
+	default:
+		return true
+	}
 }
 
 func (w *Watch) addWait(wait time.Duration) {

@@ -110,6 +110,7 @@ func (s *session) answerProbe(probe *directinput.Probe, request media.Request, h
 		reply.Backlog = 0 // An SRT caller sends nothing after its close.
 	}
 	reply.HasEncoderClosed = s.isClosing.Load() || request.HasCallerClosed != nil && request.HasCallerClosed.Load() || connlimit.HasPeerClosed(request.Conn)
+	reply.IsBetweenMessages = request.Protocol == "rtmp" && request.IsLinkIdle != nil && request.IsLinkIdle()
 	return reply
 }
 
