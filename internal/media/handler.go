@@ -64,6 +64,9 @@ type Request struct {
 	IsRead bool
 	// Disconnect stops reading from the encoder. What was read still reaches the sink.
 	Disconnect context.CancelCauseFunc
+	// LimitInput makes a GracefulError, earlier or later, deliver only the input that has arrived by now. It is nil
+	// for SRT, where that always holds.
+	LimitInput func()
 	// InputWait runs while the connection waits for the encoder. It is stopped while the connection
 	// processes the input of an encoder that has closed.
 	InputWait *Stopwatch

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
 )
@@ -25,7 +26,7 @@ func (s *Service) CreateRemainder(stream string, epoch protocol.Epoch, chunks []
 		case err != nil:
 			done(0, protocol.Errorf(protocol.CodeUnavailable, "the record of stream %q could not be read: %v", stream, err))
 		case !chosen.Exists() || chosen.HasDeletedEpoch(epoch):
-			done(0, protocol.Errorf(protocol.CodeNotFound, "stream %q was deleted after epoch=%d", stream, epoch))
+			done(0, newDeletedEpochError(stream, epoch))
 		default:
 			s.countStoredChunks(stream, max(chosen.SealedEnd, chosen.SessionStart), chunks, 0, func(storedCount int) {
 				switch {
@@ -39,6 +40,25 @@ func (s *Service) CreateRemainder(stream string, epoch protocol.Epoch, chunks []
 			})
 		}
 	})
+}
+
+// CheckFencedSession fails with protocol.CodeTokenRevoked after a reset of the key of keyGeneration, which is 0 for a
+// token, and with protocol.CodeNotFound after a deletion that covers epoch. Any other error leaves both unknown.
+func (s *Service) CheckFencedSession(stream string, epoch protocol.Epoch, keyGeneration uint64, done func(error)) {
+	s.readKeyState(stream, func(current uint64, snapshot lease.Snapshot, err error) {
+		switch current = max(current, snapshot.Record.GetMinKeyGeneration()); {
+		case err != nil:
+		case keyGeneration != 0 && keyGeneration < current:
+			err = newRevokedKeyError(stream, keyGeneration, current)
+		case snapshot.Record.HasDeletedEpoch(epoch):
+			err = newDeletedEpochError(stream, epoch)
+		}
+		done(err)
+	})
+}
+
+func newDeletedEpochError(stream string, epoch protocol.Epoch) error {
+	return protocol.Errorf(protocol.CodeNotFound, "stream %q was deleted after epoch=%d", stream, epoch)
 }
 
 // countStoredChunks returns the length of the prefix of chunks that stream has below end, which is at least count.

@@ -60,7 +60,7 @@ func (l listener) serveConnection(listenerContext context.Context, conn net.Conn
 	ctx, disconnect := media.NewConnectionContext(listenerContext, handler)
 	defer disconnect(nil)
 	c := newConnection(newSocket(ctx, conn))
-	request := media.Request{Protocol: "rtmp", Conn: conn, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect, InputWait: &c.socket.inputWait}
+	request := media.Request{Protocol: "rtmp", Conn: conn, RemoteAddress: conn.RemoteAddr(), Disconnect: disconnect, LimitInput: c.socket.limitInput, InputWait: &c.socket.inputWait}
 	if _, isTLS := conn.(*tls.Conn); isTLS {
 		request.Protocol = "rtmps"
 	}

@@ -6,9 +6,11 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -25,6 +27,8 @@ const (
 	// maxDrainBytes, which exceeds Linux's largest default send and receive buffers together.
 	drainTimeout  = 500 * time.Millisecond
 	maxDrainBytes = 40 << 20
+	// maxBufferedBytes covers the input that TLS and a concurrent read have taken from the socket, and not yet returned.
+	maxBufferedBytes = 128 << 10
 )
 
 var (
@@ -43,6 +47,8 @@ type socket struct {
 	drainDuration  time.Duration
 	drainedBytes   int
 	inputWait      media.Stopwatch
+	// remainingBytes is nil until limitInput.
+	remainingBytes atomic.Pointer[atomic.Int64]
 	// sendFailure, if not nil, sends an error to the encoder. announcedCause is the one that drainInput has sent.
 	sendFailure    func(error)
 	announcedCause error
@@ -125,14 +131,32 @@ func (s *socket) drainInput(buffer []byte) (int, error) {
 	return count, err
 }
 
-// readWithinDrainLimits returns the cause of the cancellation once reads have taken timeout, or returned maxDrainBytes.
+// limitInput implements media.Request.LimitInput. Only its first call has an effect.
+func (s *socket) limitInput() {
+	unreadBytes, isKnown := connlimit.CountUnreadBytes(s.conn)
+	if isKnown {
+		var remainingBytes atomic.Int64
+		remainingBytes.Store(int64(unreadBytes + maxBufferedBytes))
+		s.remainingBytes.CompareAndSwap(nil, &remainingBytes)
+	}
+}
+
+// readWithinDrainLimits returns the cause of the cancellation once reads have taken timeout, or returned maxDrainBytes
+// or remainingBytes.
 func (s *socket) readWithinDrainLimits(buffer []byte, timeout time.Duration) (int, error) {
 	for s.drainDuration < timeout && s.drainedBytes < maxDrainBytes {
+		remainingBytes := s.remainingBytes.Load()
+		if remainingBytes != nil && remainingBytes.Load() <= 0 {
+			break
+		}
 		startTime := time.Now()
 		_ = s.conn.SetReadDeadline(startTime.Add(timeout - s.drainDuration)) // The cancellation may overwrite it once.
 		count, err := s.conn.Read(buffer)
 		s.drainDuration += time.Since(startTime)
 		s.drainedBytes += count
+		if remainingBytes != nil {
+			remainingBytes.Add(-int64(count))
+		}
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}

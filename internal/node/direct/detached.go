@@ -37,6 +37,9 @@ type detachedInput struct {
 	// The encoder is disconnected once its input reaches backlogEnd in media time, or the offset maxWritten.
 	backlogEnd time.Duration
 	maxWritten protocol.Offset
+	// checkRevocation is nil unless the session was replaced. uncheckedBytes were spooled since its last call.
+	checkRevocation func()
+	uncheckedBytes  int
 }
 
 // detach follows a final refusal, or retryable ones for resumeTimeout.
@@ -45,9 +48,14 @@ func (s *session) detach(cause error) {
 	if !protocol.GetCode(cause).IsRetryable() {
 		s.markFenced(cause)
 	}
-	if protocol.GetCode(cause) == protocol.CodeSessionReplaced { // An encoder that has closed may still be delivering frames.
+	switch protocol.GetCode(cause) {
+	case protocol.CodeTokenRevoked:
+		s.revoke(cause)
+	case protocol.CodeSessionReplaced: // An encoder that has closed may still be delivering frames.
 		progress := s.progress.buildReply()
 		s.backlogEnd, s.maxWritten = progress.MediaTime+progress.Backlog, s.written+directinput.MaxBacklogBytes
+		s.startRevocationChecks()
+	default:
 	}
 	s.spool = createSpool(s.handler.SpoolDirectory, spoolHeader{
 		Stream: s.hello.Stream, State: s.hello.State, Attempt: s.hello.Attempt, Attributes: s.hello.Attributes, Protocol: s.hello.Protocol, Address: s.hello.Address,
@@ -87,6 +95,11 @@ func (s *session) spoolLastChunk() error {
 		chunk.Payload = nil
 	default:
 		return s.detachCause
+	}
+	s.uncheckedBytes += int(chunk.Length)
+	if s.checkRevocation != nil && s.uncheckedBytes >= maxUncheckedBytes {
+		s.uncheckedBytes = 0
+		s.checkRevocation()
 	}
 	s.disconnectAfterBacklog()
 	return nil

@@ -102,11 +102,11 @@ func (h *handler) OpenSink(ctx context.Context, request media.Request) (media.Si
 	}
 	request.Stream = strings.Clone(request.Stream) // The original shares its memory with the token.
 	tokenContext, release := h.Keyring.BindContext(context.Background(), claims)
-	var signals disconnectSignals
+	signals := disconnectSignals{request: request}
 	stop := context.AfterFunc(tokenContext, func() {
 		cause := context.Cause(tokenContext)
 		if code := protocol.GetCode(cause); code != protocol.CodeNoQuorum && code != protocol.CodeTokenExpired {
-			signals.revocation.Store(&cause)
+			signals.revoke(cause)
 		}
 		request.Disconnect(media.GracefulError{Cause: cause})
 	})

@@ -30,6 +30,7 @@ const (
 
 // disconnectSignals are set before the encoder is disconnected for that reason.
 type disconnectSignals struct {
+	request    media.Request
 	isDraining atomic.Bool
 	revocation atomic.Pointer[error]
 }
@@ -213,7 +214,11 @@ func (s *session) maintainLease() {
 }
 
 func (s *session) addUnackedBytes(err error) error {
-	return fmt.Errorf("%w (unacked_bytes=%d)", err, protocol.CountPayloadBytes(s.unacked))
+	byteCount := 0
+	for _, chunk := range s.unacked {
+		byteCount += int(chunk.Length) // A spooled chunk has no payload.
+	}
+	return fmt.Errorf("%w (unacked_bytes=%d)", err, byteCount)
 }
 
 func canResume(err error) bool {

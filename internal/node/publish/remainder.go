@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"context"
 
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
@@ -22,6 +23,14 @@ func (c *Connection) CreateRemainder(stream string, epoch protocol.Epoch, chunks
 		return 0, err
 	}
 	return host.Await(c.ctx, s.loop, func(done func(int, error)) { s.engine.Ingest.CreateRemainder(stream, epoch, chunks, done) })
+}
+
+// CheckFencedSession is that of ingest.Service.
+func (s *Service) CheckFencedSession(ctx context.Context, stream string, epoch protocol.Epoch, keyGeneration uint64) error {
+	_, err := host.Await(ctx, s.loop, func(done func(struct{}, error)) {
+		s.engine.Ingest.CheckFencedSession(stream, epoch, keyGeneration, func(err error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 // ReadChunks returns copies of the committed chunks of stream from the offset from to end, or nil if a read fails.

@@ -24,3 +24,17 @@ func HasPeerClosed(conn net.Conn) bool {
 	}
 	return err != nil || events[0].Revents != 0
 }
+
+// CountUnreadBytes returns the size of the input in the socket of conn. isKnown is false without an open socket.
+func CountUnreadBytes(conn net.Conn) (byteCount int, isKnown bool) {
+	socket, found := findLayer[syscall.Conn](conn)
+	if !found {
+		return 0, false
+	}
+	var ioctlErr error
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) { byteCount, ioctlErr = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	}
+	return byteCount, err == nil && ioctlErr == nil
+}
