@@ -10,6 +10,9 @@ import (
 // minDrainDuration lets health checks and owners notice the drain of a node that has no streams.
 const minDrainDuration = time.Second
 
+// announcementDelay covers the heartbeat which tells the peers that this node has no direct input left.
+const announcementDelay = 500 * time.Millisecond
+
 // drainStreams fails /readyz, and waits until publishers have moved to other nodes and owners have
 // rolled their segments away. Stopping without it loses only the direct input that is neither committed nor spooled.
 func (n *node) drainStreams() {
@@ -19,10 +22,11 @@ func (n *node) drainStreams() {
 	startTime := time.Now()
 	n.loop.Run(n.engine.Peers.StartDraining)
 	n.publisher.Drain(ctx)
-	n.waitUntil(ctx, func() bool { return n.engine.Ingest.DirectInputs.CountSessions() == 0 })
+	n.waitUntil(ctx, n.engine.Ingest.DirectInputs.IsDrained)
+	inputEndTime := time.Now()
 	n.logger.Info("drain has no publisher left")
 	n.waitUntil(ctx, func() bool {
-		return n.engine.Replica.CountOpenSegments() == 0 && time.Since(startTime) >= minDrainDuration
+		return n.engine.Replica.CountOpenSegments() == 0 && time.Since(startTime) >= minDrainDuration && time.Since(inputEndTime) >= announcementDelay
 	})
 	n.logger.Info("drain finished", "timed_out", ctx.Err() != nil)
 }

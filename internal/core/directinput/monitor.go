@@ -35,12 +35,15 @@ type Monitor struct {
 	peers *peers.Monitor
 	// sessions holds this node's sessions, whether or not they have their lease at the moment.
 	sessions map[record.SessionID]func(*Probe) Reply
+	// hasOrphanedSpool is set if the disk has input that this boot will not commit.
+	hasOrphanedSpool bool
 }
 
 // NewMonitor registers the message handler.
 func NewMonitor(environment *env.Env, monitor *peers.Monitor) *Monitor {
 	m := &Monitor{env: environment, peers: monitor, sessions: map[record.SessionID]func(*Probe) Reply{}}
 	env.Serve(environment.Router, m.handleProbe)
+	monitor.HasDirectInput = func() bool { return len(m.sessions) > 0 || m.hasOrphanedSpool }
 	return m
 }
 
@@ -60,6 +63,19 @@ func (m *Monitor) HasSession(session record.SessionID) bool { return m.sessions[
 
 // CountSessions returns how many sessions are connected to this node, or have input to commit.
 func (m *Monitor) CountSessions() int { return len(m.sessions) }
+
+// IsDrained reports that no session is left whose input this node could commit before it stops.
+func (m *Monitor) IsDrained() bool {
+	for session := range m.sessions {
+		if m.HasSession(session) || m.env.HasMinRelease(topology.Release5) {
+			return false
+		}
+	}
+	return true
+}
+
+// ReportOrphanedSpool keeps peers.Status.HasDirectInput set for the rest of this boot.
+func (m *Monitor) ReportOrphanedSpool() { m.hasOrphanedSpool = true }
 
 // IsDiskUsable is false while this node's disk has failed, or has only its reserve left.
 func (m *Monitor) IsDiskUsable() bool { return m.peers.GetStatus(m.env.Self).AcceptsSegments }

@@ -40,6 +40,10 @@ func (b *backlogCounter) checkErase(nodes []topology.NodeID, checksLastCopies bo
 				addReason(reply.DamagedCopies > 0, "node %s has %d unreadable copies that are not repaired yet", node, reply.DamagedCopies)
 			}
 		}
+		for _, node := range nodes { // That input was never acked, so it does not delay the declaration of a dead node.
+			addReason(!checksLastCopies && total.reportsDirectInput(node),
+				"node %s may have the only copy of RTMP or SRT input in direct-input/: start it, and stop it with SIGTERM once that directory is empty", node)
+		}
 		addReason(len(total.unknownNodes) > 0, "the state of nodes %v is not known yet", total.unknownNodes)
 		addReason(total.incompleteShardCount > 0, "the copies of %d of %d shards are not counted yet", total.incompleteShardCount, len(b.coordinator.shards))
 		found := total.selected
@@ -52,6 +56,15 @@ func (b *backlogCounter) checkErase(nodes []topology.NodeID, checksLastCopies bo
 		addReason(shardCount > 0, "%d shards with lease registers on %v are moving, or lack a majority of other acceptors that vote", shardCount, nodes)
 		done(EraseCheck{reasons, found.LastCopies, found.LastCopyStream, found.UnreadCopies, total.uncheckedShardCount})
 	})
+}
+
+func (b clusterBacklog) reportsDirectInput(node topology.NodeID) bool {
+	for _, reply := range b.replies {
+		if slices.Contains(reply.DirectInputNodes, node) {
+			return true
+		}
+	}
+	return false
 }
 
 // countDependentShards counts the shards in which one of nodes could not catch up from an empty disk (L5).

@@ -163,6 +163,8 @@ type backlogReply struct {
 	VotingShards       []int `cbor:"9,keyasint,omitempty"`
 	// HasSameDigest confirms the request's FaultDigest. A reply without it may miss the faults that the request has omitted.
 	HasSameDigest bool `cbor:"10,keyasint,omitempty"`
+	// DirectInputNodes are the request's SelectedNodes whose last heartbeat had peers.Status.HasDirectInput.
+	DirectInputNodes []topology.NodeID `cbor:"60,keyasint,omitempty"`
 }
 
 type shardBacklog struct {

@@ -113,7 +113,11 @@ func (s *session) commitDetachedInput(cause error) {
 		err = s.retryCommit()
 	}
 	isDeleted := protocol.GetCode(err) == protocol.CodeNotFound
-	s.spool.closeFile(len(s.unacked) == 0 || isDeleted)
+	isSpoolNeeded := len(s.unacked) > 0 && !isDeleted
+	s.spool.closeFile(!isSpoolNeeded)
+	if isSpoolNeeded && s.spool.file != nil {
+		s.handler.Loop.Run(s.handler.Monitor.ReportOrphanedSpool)
+	}
 	switch {
 	case len(s.unacked) == 0 && s.hello.RemainderEpoch != 0:
 		s.logger.Warn("input of a disconnected direct encoder is kept as a remainder", "live_log", s.hello.RemainderEpoch, "end_offset", s.written)
@@ -180,6 +184,7 @@ func (h *handler) resumeSpooledSessions() {
 		switch opened, header, chunks, err := openSpool(path); {
 		case err != nil:
 			h.Logger.Error("reading a spool of direct input failed", "path", path, "error", err)
+			h.Loop.Run(h.Monitor.ReportOrphanedSpool)
 		case len(chunks) == 0:
 			opened.closeFile(true)
 		default:

@@ -73,10 +73,25 @@ func (s *Service) serveStatus(_ env.Sender, request *statusRequest, respond func
 	if request.CountsSegments {
 		scan := s.references.pollCounts(request.SilentNodes)
 		if scan != nil {
-			reply.SegmentCounts, reply.ConfirmedShards = scan.counts, scan.confirmedShards
+			reply.SegmentCounts, reply.ConfirmedShards = s.addDirectInput(scan.counts), scan.confirmedShards
 		}
 	}
 	s.lease.WaitUntilSynced(func() { respond(reply) })
+}
+
+// addDirectInput counts the direct input of a draining node as one segment, so that a receiver of release 4 waits for it too.
+func (s *Service) addDirectInput(segmentCounts map[topology.NodeID]int) map[topology.NodeID]int {
+	segmentCounts = maps.Clone(segmentCounts)
+	for _, node := range s.env.Topology.Map().Nodes {
+		if s.isDrainingDirectInput(node) {
+			segmentCounts[node.ID]++
+		}
+	}
+	return segmentCounts
+}
+
+func (s *Service) isDrainingDirectInput(node topology.Node) bool {
+	return node.State == topology.NodeDraining && s.peers.GetStatus(node.ID).HasDirectInput
 }
 
 // needsMove reports whether a shard has no move and another planned group.
