@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 
 	"github.com/covey-live/baton/internal/media"
@@ -13,12 +14,22 @@ import (
 	"github.com/covey-live/baton/internal/node/direct"
 )
 
+func (n *node) getSpoolDirectory() string {
+	return filepath.Join(n.settings.DataDirectory, "direct-input")
+}
+
+// announceSpools covers the heartbeats before startDirectIngest, which also reports a failure. It runs in an event.
+func (n *node) announceSpools() {
+	entries, _ := os.ReadDir(n.getSpoolDirectory())
+	n.engine.Ingest.DirectInputs.SetOrphanedSpool(len(entries) > 0)
+}
+
 // startDirectIngest serves each RTMP, RTMPS and SRT listener that has an address.
 func (n *node) startDirectIngest(player media.Player) error {
 	settings := n.settings.Direct
 	handler := direct.NewHandler(direct.Config{
 		Publisher: n.publisher, Loop: n.loop, Stalls: n.engine.Env.StallMonitor, Monitor: n.engine.Ingest.DirectInputs, Keyring: n.credentials.keyring, Player: player, Logger: n.logger, Registerer: n.registry,
-		SpoolDirectory: filepath.Join(n.settings.DataDirectory, "direct-input"),
+		SpoolDirectory: n.getSpoolDirectory(),
 	})
 	for _, endpoint := range []struct {
 		key, address string

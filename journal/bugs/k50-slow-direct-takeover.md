@@ -32,8 +32,6 @@ An end, and an RTMP caller from the same address, still wait for a slow encoder.
 
 ## The frames are kept
 
-A replaced session now reads its encoder's estimated backlog, and keeps it as a [remainder](../direct-remainder.md). The choice of who waits thus decides only whether those frames are in the stream, and the guess
-from the share of idle probes ([K290](k290-absent-backlog.md)) is deleted: only an end, and an RTMP caller from the same address, wait. After three evictions any RTMP caller does, so that a single encoder gets no `conflict`.
-See `TestReplacedEncoderDeliversItsBacklogBeforeItIsDisconnected` and `TestOnlyAnRTMPCallerFromTheSameHostWaitsForASlowEncoder`, which replaces two tests of that guess.
-
-**Cost.** An RTMP caller from another address, or an SRT caller from the same one, used to wait for a busy link. It now starts sooner, and that backlog is in a remainder.
+A replaced session now reads its encoder's estimated backlog, and keeps it as a [remainder](../direct-remainder.md). The choice of who waits thus decides only whether those frames are in the stream.
+Those waits [remain](k1452-backlog-from-another-address.md). After three evictions a caller from any address counts as the same encoder, so that a single encoder gets no `conflict`.
+See `TestReplacedEncoderDeliversItsBacklogBeforeItIsDisconnected`.

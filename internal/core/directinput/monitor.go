@@ -34,8 +34,7 @@ type Monitor struct {
 	env   *env.Env
 	peers *peers.Monitor
 	// sessions holds this node's sessions, whether or not they have their lease at the moment.
-	sessions map[record.SessionID]func(*Probe) Reply
-	// hasOrphanedSpool is set if the disk has input that this boot will not commit.
+	sessions         map[record.SessionID]func(*Probe) Reply
 	hasOrphanedSpool bool
 }
 
@@ -74,8 +73,8 @@ func (m *Monitor) IsDrained() bool {
 	return true
 }
 
-// ReportOrphanedSpool keeps peers.Status.HasDirectInput set for the rest of this boot.
-func (m *Monitor) ReportOrphanedSpool() { m.hasOrphanedSpool = true }
+// SetOrphanedSpool says whether the disk has a spool without a session, which also sets peers.Status.HasDirectInput.
+func (m *Monitor) SetOrphanedSpool(hasOrphanedSpool bool) { m.hasOrphanedSpool = hasOrphanedSpool }
 
 // IsDiskUsable is false while this node's disk has failed, or has only its reserve left.
 func (m *Monitor) IsDiskUsable() bool { return m.peers.GetStatus(m.env.Self).AcceptsSegments }

@@ -116,7 +116,7 @@ func (s *session) commitDetachedInput(cause error) {
 	isSpoolNeeded := len(s.unacked) > 0 && !isDeleted
 	s.spool.closeFile(!isSpoolNeeded)
 	if isSpoolNeeded && s.spool.file != nil {
-		s.handler.Loop.Run(s.handler.Monitor.ReportOrphanedSpool)
+		s.handler.Loop.Run(func() { s.handler.Monitor.SetOrphanedSpool(true) })
 	}
 	switch {
 	case len(s.unacked) == 0 && s.hello.RemainderEpoch != 0:
@@ -176,7 +176,8 @@ func (s *session) readFromKeyframe() []protocol.Chunk {
 // resumeSpooledSessions continues the sessions that an earlier boot has left detached. An unreadable file stays.
 func (h *handler) resumeSpooledSessions() {
 	entries, err := os.ReadDir(h.SpoolDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	hasUnreadSpool := err != nil && !errors.Is(err, fs.ErrNotExist)
+	if hasUnreadSpool {
 		h.Logger.Error("listing the spools of direct input failed", "error", err)
 	}
 	for _, entry := range entries {
@@ -184,13 +185,14 @@ func (h *handler) resumeSpooledSessions() {
 		switch opened, header, chunks, err := openSpool(path); {
 		case err != nil:
 			h.Logger.Error("reading a spool of direct input failed", "path", path, "error", err)
-			h.Loop.Run(h.Monitor.ReportOrphanedSpool)
+			hasUnreadSpool = true
 		case len(chunks) == 0:
 			opened.closeFile(true)
 		default:
 			h.resumeSession(opened, header, chunks)
 		}
 	}
+	h.Loop.Run(func() { h.Monitor.SetOrphanedSpool(hasUnreadSpool) })
 }
 
 func (h *handler) resumeSession(opened *spool, header spoolHeader, chunks []protocol.Chunk) {

@@ -66,6 +66,11 @@ func (c *simulatedCluster) countSessions() (count int) {
 	return count
 }
 
+func (c *simulatedCluster) announcesDirectInput() (hasDirectInput bool) {
+	c.loop.Run(func() { hasDirectInput = c.engines[c.owner].Peers.GetStatus(c.owner.ID).HasDirectInput })
+	return hasDirectInput
+}
+
 // readKeptInput waits until the owner has no input, and returns the bytes of the stream and those of its remainders.
 func (c *simulatedCluster) readKeptInput() (inStream, inRemainders []byte) {
 	require.Eventually(c.t, func() bool { return c.countSessions() == 0 }, 10*time.Minute, time.Second)
@@ -202,6 +207,8 @@ func TestDetachedInputOutlastsARestart(t *testing.T) {
 			require.Error(t, e.Close(nil))
 			c.config.Publisher.Close()
 			require.Eventually(t, func() bool { return c.countSessions() == 0 }, time.Minute, time.Second)
+			time.Sleep(time.Second)
+			require.True(t, c.announcesDirectInput())
 			if isReplaced {
 				c.replaceEncoder()
 			}
@@ -216,6 +223,7 @@ func TestDetachedInputOutlastsARestart(t *testing.T) {
 			NewHandler(c.config)
 			c.reconnectOwner(0)
 			c.requireKeptInput(e, streamChunkCount)
+			require.Eventually(t, func() bool { return !c.announcesDirectInput() }, time.Second, 10*time.Millisecond)
 		})
 	}
 }
