@@ -8,5 +8,6 @@
 size of the socket's input, plus 128 KiB for the buffers above it. Outside Linux that size is unknown, and the 40 MiB remain.
 
 **Tests.** `TestReplacedEncoderStopsAtAKeyResetOrADeletion`, `TestReplacedEncoderStopsIfItsNodeCannotCheckItsKey`, `TestLimitedSocketDeliversOnlyTheInputThatHadArrived`.
+The tester's script expects under 10 MB in remainders, and still fails: its encoders send 11.3 MB before the reset, which are 11.9 MB of MPEG-TS there.
 
 **Cost.** Four quorum reads per second for each such connection. Frames that were still on the encoder's host at a revocation are not stored.

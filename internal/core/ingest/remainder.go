@@ -46,7 +46,8 @@ func (s *Service) CreateRemainder(stream string, epoch protocol.Epoch, chunks []
 // token, and with protocol.CodeNotFound after a deletion that covers epoch. Any other error leaves both unknown.
 func (s *Service) CheckFencedSession(stream string, epoch protocol.Epoch, keyGeneration uint64, done func(error)) {
 	s.readKeyState(stream, func(current uint64, snapshot lease.Snapshot, err error) {
-		switch current = max(current, snapshot.Record.GetMinKeyGeneration()); {
+		current = max(current, snapshot.Record.GetMinKeyGeneration())
+		switch {
 		case err != nil:
 		case keyGeneration != 0 && keyGeneration < current:
 			err = newRevokedKeyError(stream, keyGeneration, current)

@@ -176,7 +176,10 @@ func (s *session) readFromKeyframe() []protocol.Chunk {
 // resumeSpooledSessions continues the sessions that an earlier boot has left detached. An unreadable file stays.
 func (h *handler) resumeSpooledSessions() {
 	entries, err := os.ReadDir(h.SpoolDirectory)
-	hasUnreadSpool := err != nil && !errors.Is(err, fs.ErrNotExist)
+	if errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	hasUnreadSpool := err != nil
 	if hasUnreadSpool {
 		h.Logger.Error("listing the spools of direct input failed", "error", err)
 	}
