@@ -10,11 +10,12 @@ func (s *Service) isResumable(self *member) bool {
 }
 
 // checkIncarnation follows each incarnation of self that a peer reports. A member that has not caught up on this
-// disk may have registered a higher one itself, before a crash. That is no proof of a loss, even if it is admitted.
+// disk may have registered a higher one itself, before a crash. That is no proof of a loss, even if it is admitted,
+// or has resumed since with incarnation 0.
 func (s *Service) checkIncarnation(self *member, reported uint64) {
 	switch {
 	case reported <= self.Incarnations[self.selfIndex] || !s.hasInheritedBaseBoot() || !s.isResumable(self):
-	case self.BaseBoot == s.table.version.BaseBoot:
+	case self.BaseBoot == s.table.version.BaseBoot && self.Incarnations[self.selfIndex] != 0:
 		s.ReportRollback()
 	default:
 		s.startBaseBoot()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/witness"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
@@ -48,6 +49,27 @@ func TestWitnessThatMissedABootDoesNotReplaceCatchUp(t *testing.T) {
 	node.Start()
 	c.waitUntilCaughtUp(nodeA)
 	require.Equal(t, newRecord(1, 1), c.services[nodeA].GetLocalRecord(testStream))
+}
+
+// An admitted member resumes with incarnation 0, also after a crash between its registration and the sync of it.
+func TestSupersededNoticeProvesARollbackOnlyAfterAStoredRegistration(t *testing.T) {
+	for incarnation, isRolledBack := range []bool{false, true} {
+		c := newCluster(t, 3)
+		c.RunFor(time.Second)
+		node := c.GetNode(nodeA)
+		node.KillProcess()
+		node.Start()
+		c.waitUntilCaughtUp(nodeA)
+		service := c.services[nodeA]
+		self := service.shards[0].current
+		require.True(t, service.hasInheritedBaseBoot())
+		self.Incarnations[self.selfIndex] = uint64(incarnation)
+		node.Run(func() {
+			service.handleSupersededNotice(env.Sender{Node: nodeB}, &supersededNotice{Group: self.getID(), Incarnation: uint64(incarnation) + 1})
+		})
+		require.False(t, service.hasInheritedBaseBoot())
+		require.Equal(t, isRolledBack, service.MayLackData(), "incarnation=%d", incarnation)
+	}
 }
 
 func TestWitnessIsClearedUnlessAFailedDiskNeverStartedTheWrite(t *testing.T) {

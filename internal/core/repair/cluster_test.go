@@ -47,6 +47,8 @@ type testCluster struct {
 	stalledNode *world.Node
 	// reportsFullDisks makes every disk report itself full, and still take appends.
 	reportsFullDisks bool
+	// release4Node reports topology.Release4 at every start. It may be "".
+	release4Node topology.NodeID
 }
 
 var errUnreadable = errors.New("structure needs cleaning")
@@ -110,6 +112,9 @@ func newClusterWithMap(t *testing.T, clusterMap *topology.Map, edits ...func(*te
 		edit(c)
 	}
 	c.World = world.New(world.Config{Seed: 1, Map: clusterMap, EncodeMessages: true, OnStart: func(node *world.Node) {
+		if node.ID == c.release4Node {
+			node.Env.Router.Release = topology.Release4
+		}
 		options := c.options
 		if c.store != nil {
 			options.Archive = c.store.NewArchive(node.Env, node.Chunks)

@@ -34,6 +34,8 @@ type dependentSegment struct {
 type checkedCopy struct {
 	key  record.SegmentKey
 	node topology.NodeID
+	// boot voids a result when the holder restarts, possibly on another disk.
+	boot topology.BootID
 }
 
 type checkResult struct {
@@ -91,8 +93,11 @@ func (c *copyChecker) checkLastCopies(scan *shardScan, nodes []topology.NodeID) 
 			continue
 		}
 		for _, holder := range segment.holders {
-			checked := checkedCopy{record.SegmentKey{Stream: segment.stream, ID: segment.ID}, holder}
+			status := c.node.Peers.GetStatus(holder)
+			checked := checkedCopy{record.SegmentKey{Stream: segment.stream, ID: segment.ID}, holder, status.Boot}
 			switch result, hasResult := c.results[checked]; {
+			case segment.End == 0 && status.Release < topology.Release5: // Release 4 would read nothing, and clear the copy's damage.
+				found.UnreadCopies++
 			case !hasResult:
 				found.UnreadCopies++
 				c.queueCheck(checked, segment.Descriptor, scan.shard)
@@ -121,6 +126,9 @@ func (c *copyChecker) queueCheck(checked checkedCopy, segment record.Descriptor,
 
 // checkCopy fails with errNoSource if the local copy is damaged. That of an open segment must reach the end in the index.
 func (r *replicaServer) checkCopy(key record.SegmentKey, segment record.Descriptor, done func(error)) {
+	if segment.End == 0 {
+		r.inventory.checkSegmentBoot(key, segment)
+	}
 	r.node.Chunks.FindEnd(key, segment.Start, false, func(indexedEnd protocol.Offset, err error) {
 		if err != nil {
 			done(err)

@@ -294,3 +294,57 @@ func TestDeclarationReadsTheCopiesOfABlockedOpenSegment(t *testing.T) {
 	require.ErrorContains(t, c.awaitDeclaration(c.Nodes[0], membership.Obstacle{Kind: membership.ObstacleUnconfirmed}), "[obstacle damaged:b/1]")
 	require.NotNil(t, c.readRecord().Open)
 }
+
+func TestOpenSegmentOfAMissedBootVoidsTheConfirmation(t *testing.T) {
+	for name, hasMissedBoot := range map[string]bool{"missed boot": true, "process restart": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithMap(t, world.NewMap(7, 1, 1), withoutScrubber())
+			moved := c.Nodes[0]
+			require.NotContains(t, moved.InitialMap.GetAcceptors(stream), moved.ID, "an incarnation would show the missed boot")
+			c.RunFor(3 * time.Minute)
+			var holder *world.Node
+			publishAndStop := func() {
+				c.openSegment(record.SessionAttributes{})
+				holder = c.GetNode(c.readRecord().Open.Replicas[1].Node)
+				third := c.GetNode(c.readRecord().Open.Replicas[2].Node)
+				for _, node := range c.Nodes {
+					node.KillProcess()
+				}
+				third.WitnessMemory = nil // The segment stays open.
+			}
+			if hasMissedBoot {
+				c.returnToEarlierDisk(nil, publishAndStop)
+			} else {
+				publishAndStop()
+			}
+			for _, node := range c.Nodes {
+				if node != holder && !node.IsRunning() {
+					node.Start()
+				}
+			}
+			c.RunFor(time.Minute)
+			require.True(t, c.engines[moved].Repair.DescribeDisk().IsConfirmed)
+			third := c.readRecord().Open.Replicas[2].Node
+			err := c.awaitDeclaration(holder, membership.Obstacle{Kind: membership.ObstacleUnconfirmed, Subject: string(third)})
+			if hasMissedBoot {
+				require.ErrorContains(t, err, "[obstacle unconfirmed:a/1]")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestOpenSegmentOnRelease4CountsAsUnread(t *testing.T) {
+	c := newClusterWithMap(t, world.NewMap(5, 1, 2).WithMinRelease(topology.Release4), withoutScrubber(), func(c *testCluster) { c.release4Node = "b/1" })
+	c.openSegment(record.SessionAttributes{})
+	declared, older := c.Nodes[0], c.Nodes[1]
+	declared.Crash()
+	older.Restart()
+	c.RunFor(time.Minute)
+	c.filterPackets(world.Hold, func(packet world.Packet) bool {
+		return packet.To == older.ID && hasType(packet, "*repair.transferRequest")
+	})
+	require.ErrorContains(t, c.awaitDeclaration(declared, membership.Obstacle{Kind: membership.ObstacleUnconfirmed}), "[obstacle unread]")
+	require.Empty(t, c.Network.Held)
+}
