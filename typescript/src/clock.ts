@@ -20,3 +20,16 @@ export function readClockMs(): number {
   if (uptimeStepMs > minSleepMs) sleepMs += uptimeStepMs;
   return Math.floor(nowMs + sleepMs) + 1;
 }
+
+/** Node.js never throttles the timer of 50 ms, so a longer gap between two reads means that the program has blocked. */
+const maxRunningStepMs = "uptime" in os ? 200 : Infinity;
+let runningReadMs = performance.now();
+let runningMs = 0;
+
+/** Returns the time for timeouts. It omits most of a block, after which the replies of a healthy node are still unread. */
+export function readRunningMs(): number {
+  const nowMs = performance.now();
+  runningMs += Math.min(Math.max(nowMs - runningReadMs, 0), maxRunningStepMs);
+  runningReadMs = nowMs;
+  return runningMs;
+}

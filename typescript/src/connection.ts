@@ -1,4 +1,5 @@
 import NodeWebSocket from "ws"; // A bundler for browsers replaces it with an empty stub.
+import { readRunningMs } from "./clock.js";
 import { BatonError } from "./error.js";
 import { decodeFrame, encodeFrame, FrameType, type NodeFrame, subprotocol } from "./protocol.js";
 
@@ -27,7 +28,7 @@ async function probeServer(server: string, signal?: AbortSignal): Promise<void> 
 /** One WebSocket to a node. Its handler gets no call after close. */
 export class Connection {
   isOpen = false;
-  private activeMs = performance.now();
+  private activeMs = readRunningMs();
   private socket?: WebSocket;
   private readonly probing = new AbortController();
 
@@ -46,11 +47,11 @@ export class Connection {
 
   /** The time since the dial, the upgrade, the last frame or resetSilence. */
   get silenceMs(): number {
-    return performance.now() - this.activeMs;
+    return readRunningMs() - this.activeMs;
   }
 
   resetSilence(): void {
-    this.activeMs = performance.now();
+    this.activeMs = readRunningMs();
   }
 
   private fail(reason: string): void {

@@ -46,7 +46,7 @@ export interface MediaStreamPublisherStatus extends PublisherStatus {
 }
 
 interface Track {
-  capture: { start(): Promise<void>; stop(): Promise<void>; setPaused(isPaused: boolean): void };
+  capture: { start(): Promise<void>; stop(): Promise<void> };
   /** Writes what the encoder holds. */
   finishEncoding(): Promise<void>;
   stopping?: Promise<void>;
@@ -144,7 +144,11 @@ export class MediaStreamPublisher {
 
   private readClockSeconds(): number {
     this.originMs ??= performance.now();
-    return (performance.now() - this.originMs - this.getPausedMs()) / 1000;
+    return (performance.now() - this.originMs) / 1000;
+  }
+
+  private getOmittedSeconds(): number | undefined {
+    return this.pauseStartMs === undefined ? this.pausedMs / 1000 : undefined;
   }
 
   private async startCapture(videoTrack?: MediaStreamVideoTrack, audioTrack?: MediaStreamAudioTrack): Promise<void> {
@@ -160,6 +164,7 @@ export class MediaStreamPublisher {
     const video = new VideoEncoding({ frameRate, keyframeIntervalSeconds: this.options.keyframeIntervalSeconds ?? 2 }, (frame) => this.interleaver.addVideo(frame), handleError);
     const capture = captureVideo(mediaTrack, frameRate, {
       readClockSeconds: () => this.readClockSeconds(),
+      getOmittedSeconds: () => this.getOmittedSeconds(),
       handleSample: (sample) => video.encodeSample(sample, this.chooseVideoBitrate()),
       handleError,
     });
@@ -175,7 +180,12 @@ export class MediaStreamPublisher {
       this.interleaver.recordAudio(frame.timestampMicroseconds);
     };
     const audio = new AudioEncoding(this.getAudioBitrate(), writeFrame, handleError);
-    const capture = captureAudio(mediaTrack, { readClockSeconds: () => this.readClockSeconds(), handleSample: (sample) => audio.encodeSample(sample), handleError });
+    const capture = captureAudio(mediaTrack, {
+      readClockSeconds: () => this.readClockSeconds(),
+      getOmittedSeconds: () => this.getOmittedSeconds(),
+      handleSample: (sample) => audio.encodeSample(sample),
+      handleError,
+    });
     const track: Track = { capture, finishEncoding: () => audio.finish().finally(() => this.interleaver.recordAudio(Infinity)) };
     this.tracks.push(track);
     this.audio = audio;
@@ -210,13 +220,11 @@ export class MediaStreamPublisher {
   private async pauseCapture(reserveBytes: number): Promise<void> {
     const startMs = performance.now();
     this.pauseStartMs = startMs;
-    for (const track of this.tracks) track.capture.setPaused(true);
     queueMicrotask(() => this.options.onPauseChange?.(true)); // An exception in it must not prevent the resumption.
     await this.publisher.waitForSpace((this.publisher.maxBufferBytes + reserveBytes) / 2);
     this.pausedMs += performance.now() - startMs;
     this.pauseStartMs = undefined;
     this.video?.markGap();
-    for (const track of this.tracks) track.capture.setPaused(false);
     this.options.onPauseChange?.(false);
   }
 

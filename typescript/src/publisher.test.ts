@@ -256,6 +256,21 @@ test("writes drive a failover while timers are throttled", options, async (conte
   clearInterval(timer);
 });
 
+test("a program that blocks between writes keeps its dial", options, async (context) => {
+  const node = await startNode(context);
+  const readNowMs = performance.now.bind(performance);
+  let blockedMs = 0;
+  context.mock.method(performance, "now", () => readNowMs() + blockedMs);
+  const publisher = new Publisher({ servers: [node.url], stream: "news", token: "token" });
+  context.after(() => publisher.close());
+  publisher.write(Uint8Array.of(1));
+  const peer = await node.accept();
+  blockedMs += 6000; // The reply to the dial is still unread.
+  publisher.write(Uint8Array.of(2));
+  const closing = once(peer.socket, "close").then(() => "closed");
+  assert.equal(await Promise.race([closing, peer.startSession(100).then(() => peer.receiveChunkOffset())]), 100);
+});
+
 test("a step of the calendar does not age the backlog", options, async (context) => {
   const { publisher } = await startSession(context);
   const readCalendarMs = Date.now;

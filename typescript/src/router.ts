@@ -1,6 +1,7 @@
 // Chooses the node that a session sends to. It follows "Standby" in docs/protocol.md, with one
 // connection to the owner and one to its standby.
 
+import { readRunningMs } from "./clock.js";
 import { Connection, type ConnectionHandler } from "./connection.js";
 import { Dialer } from "./dialer.js";
 import { BatonError } from "./error.js";
@@ -47,7 +48,7 @@ export class Router implements ConnectionHandler {
 
   private readonly dialer: Dialer;
   private token?: string;
-  private advanceMs = performance.now();
+  private advanceMs = readRunningMs();
   private isClosed = false;
 
   constructor(
@@ -75,7 +76,7 @@ export class Router implements ConnectionHandler {
     if (!owner) return;
     owner.close();
     this.dialer.avoidServer(owner.server);
-    this.advanceMs = performance.now();
+    this.advanceMs = readRunningMs();
     this.dialer.postpone(delayMs);
     this.setOwner(undefined);
     if (standby?.isOpen) return this.moveTo(standby);
@@ -86,7 +87,7 @@ export class Router implements ConnectionHandler {
   /** Moves to server if a connection to it opens in time. Otherwise the owner needs another Hello. */
   redirect(server: string): void {
     this.openTarget(server);
-    this.advanceMs = performance.now();
+    this.advanceMs = readRunningMs();
     this.redirectTimerMs = redirectTimeoutMs;
   }
 
@@ -110,7 +111,7 @@ export class Router implements ConnectionHandler {
   /** Runs the timers that are due. */
   advance(): void {
     const { owner, token } = this;
-    const elapsedMs = performance.now() - this.advanceMs;
+    const elapsedMs = readRunningMs() - this.advanceMs;
     this.advanceMs += elapsedMs;
     if (token === undefined || this.isClosed) return;
     if (!owner) {

@@ -6,8 +6,10 @@ type Source = MediaStreamVideoTrackSource | MediaStreamAudioTrackSource;
 type AddSource<Sample> = (output: Output, process: (sample: Sample) => null) => Source;
 
 export interface CaptureHandler<Sample> {
-  /** Returns the time on the clock of all tracks, which stops during a pause. */
+  /** Returns the time on the clock of all tracks. */
   readClockSeconds(): number;
+  /** Returns the sum of the earlier pauses, which every track omits from its timestamps, or undefined during a pause. */
+  getOmittedSeconds(): number | undefined;
   handleSample(sample: Sample): void;
   /** The track delivers no further sample. */
   handleError(error: Error): void;
@@ -16,8 +18,8 @@ export interface CaptureHandler<Sample> {
 /** Reads one track with Mediabunny, which can do that in every browser. Its output gets no sample. */
 export class TrackCapture<Sample extends VideoSample | AudioSample> {
   private output?: Output;
-  private source?: Source;
-  private isPaused = false;
+  /** These belong to the last sample that the handler got. */
+  private last = { seconds: -Infinity, omittedSeconds: 0 };
   private readonly listeners = new AbortController();
 
   constructor(
@@ -33,10 +35,15 @@ export class TrackCapture<Sample extends VideoSample | AudioSample> {
     if (this.listeners.signal.aborted) return;
     let offsetSeconds: number | undefined;
     const output = (this.output = new Output({ format: new Mp4OutputFormat({ fastStart: false }), target: new NullTarget() }));
-    this.source = this.addSource(output, (sample) => {
+    const source = this.addSource(output, (sample) => {
       if (this.listeners.signal.aborted) return null;
       offsetSeconds ??= this.handler.readClockSeconds() - sample.timestamp;
-      sample.setTimestamp(sample.timestamp + offsetSeconds);
+      const omittedSeconds = this.handler.getOmittedSeconds();
+      if (omittedSeconds === undefined) return null;
+      const seconds = sample.timestamp + offsetSeconds - omittedSeconds;
+      if (omittedSeconds !== this.last.omittedSeconds && seconds <= this.last.seconds) return null; // It was captured during the pause.
+      this.last = { seconds, omittedSeconds };
+      sample.setTimestamp(seconds);
       try {
         this.handler.handleSample(sample);
       } catch (error) {
@@ -44,21 +51,14 @@ export class TrackCapture<Sample extends VideoSample | AudioSample> {
       }
       return null;
     });
-    this.source.errorPromise
+    source.errorPromise
       .catch(async (error) => {
         if (offsetSeconds === undefined || this.track.readyState === "ended") throw error;
         await output.cancel();
         await this.start();
       })
       .catch((error) => this.handler.handleError(toError(error)));
-    this.setPaused(this.isPaused);
     await output.start();
-  }
-
-  setPaused(isPaused: boolean): void {
-    this.isPaused = isPaused;
-    if (isPaused) this.source?.pause();
-    else this.source?.resume();
   }
 
   async stop(): Promise<void> {
