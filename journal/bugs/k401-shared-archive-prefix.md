@@ -9,8 +9,8 @@ the start of another cluster that had deleted a longer stream of that name.
 
 - A cluster uploads and deletes only while its marker is the only one under the prefix. It writes the marker only if the prefix has no
   segment or one of its own, and withdraws it if the next listing shows a second one.
-- The sweep deletes only an object whose epoch lies between the cluster's minimum and that of the stream's record. A cluster without a minimum epoch
-  requires its ID in the object's metadata instead.
+- The sweep deletes only an object whose epoch lies between the cluster's minimum and that of the stream's record, and whose
+  metadata has the cluster's ID ([K1550](k1550-sweep-trusts-overlapping-epochs.md)).
 
 | Other option | Why not |
 |---|---|
@@ -24,6 +24,6 @@ the start of another cluster that had deleted a longer stream of that name.
 `TestClusterWithdrawsAClaimThatRacesWithAnother`, `TestMarkersAndMetadataNameTheirCluster`.
 
 **Cost.** One listing per minute on a node that uploads. The sweep no longer removes a late upload that precedes an accepted loss of records,
-that follows a foreign object of the same stream name, or that 0.4 made for a cluster of 0.3 or earlier. Its uploader still deletes it, unless that fails too.
+that follows a foreign object of the same stream name, or that 0.4 made. Its uploader still deletes it, unless that fails too.
 
 **Limit.** A cluster that still runs 0.4 or earlier ignores the marker. Two clusters with the same ID file share a marker, so only the second rule separates them.

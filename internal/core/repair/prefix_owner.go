@@ -3,9 +3,11 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	idleOwnerCheckFactor = 60
 	// maxSampledStreams bounds one search for an object of this cluster. The next search continues it.
 	maxSampledStreams = 32
+	// maxSampledDescriptors bounds the search for an archived segment of one stream.
+	maxSampledDescriptors = 64
 )
 
 var errForeignPrefix = errors.New("the archive prefix is not this cluster's, so nothing is uploaded or deleted: configure another prefix")
@@ -26,10 +30,22 @@ type OwnerMarkers struct {
 	OwnName, ForeignName string
 }
 
+// streamOrigin says which cluster has uploaded the objects of one stream name.
+type streamOrigin int
+
+const (
+	originForeign streamOrigin = iota
+	// originAmbiguous is that of a trimmed object without this cluster's metadata, but with one of its epochs.
+	// Without a minimum epoch that is no evidence: all such clusters have the same epochs.
+	originAmbiguous
+	originOwn
+)
+
 // prefixGuard decides whether this cluster owns its archive prefix, and which objects it has uploaded.
 //
 // A cluster owns the prefix while its marker is the only one. It writes its marker and then lists all, so
-// at most one of two concurrent clusters succeeds, without a conditional write.
+// at most one of two concurrent clusters succeeds, without a conditional write. If the store's listings
+// are stale, both may succeed until a later check, and isOwnUpload still separates their objects.
 type prefixGuard struct {
 	*nodeContext
 	policy *archivePolicy
@@ -41,6 +57,8 @@ type prefixGuard struct {
 	waiting []func(error)
 	// sampledStream is where the next search for an object of this cluster continues.
 	sampledStream string
+	// hasForeignStream is set if a stream up to sampledStream has originForeign.
+	hasForeignStream bool
 }
 
 // startChecks claims the prefix before the first upload, restores a deleted marker, and keeps the gauge current.
@@ -75,6 +93,7 @@ func (g *prefixGuard) checkOwner(done func(error)) {
 func (g *prefixGuard) resolveOwner(hasWrittenMarker bool) {
 	g.node.Archive.ListOwnerMarkers(func(markers OwnerMarkers, err error) {
 		g.policy.setStoreDown(err != nil)
+		markers.HasOwnMarker = markers.HasOwnMarker || hasWrittenMarker
 		conflict := fmt.Errorf("%w; it has the marker %s of another cluster, expected %s", errForeignPrefix, markers.ForeignName, markers.OwnName)
 		switch {
 		case err != nil:
@@ -85,19 +104,17 @@ func (g *prefixGuard) resolveOwner(hasWrittenMarker bool) {
 			g.finishCheck(conflict)
 		case markers.HasOwnMarker:
 			g.finishCheck(nil)
-		case hasWrittenMarker:
-			g.finishCheck(fmt.Errorf("the archive does not list the marker %s after its upload", markers.OwnName))
 		default:
 			g.claimPrefix(markers.OwnName, maxSampledStreams)
 		}
 	})
 }
 
-// claimPrefix writes the marker if the prefix has no segment, or one of this cluster. Any other prefix
+// claimPrefix writes the marker if the prefix has a segment of this cluster, or none of another. Any other prefix
 // without a marker belongs to a cluster of an earlier release, or to one whose marker was deleted.
 func (g *prefixGuard) claimPrefix(markerName string, remainingCount int) {
 	writeMarker := func() {
-		g.sampledStream = ""
+		g.sampledStream, g.hasForeignStream = "", false
 		g.node.Archive.SetOwnerMarker(true, continueWith(g.finishCheck, func() { g.resolveOwner(true) }))
 	}
 	refuse := func() {
@@ -107,22 +124,22 @@ func (g *prefixGuard) claimPrefix(markerName string, remainingCount int) {
 		switch {
 		case err != nil:
 			g.finishCheck(err)
-		case stream == "" && g.sampledStream == "":
+		case stream == "" && !g.hasForeignStream:
 			writeMarker()
 		case stream == "":
-			g.sampledStream = ""
+			g.sampledStream, g.hasForeignStream = "", false
 			refuse()
-		case remainingCount == 0:
+		case remainingCount <= 0 && g.hasForeignStream:
 			refuse()
 		default:
-			g.isKnownObject(stream, first, func(isKnown bool, err error) {
+			g.classifyStream(stream, first, func(origin streamOrigin, err error) {
 				switch {
 				case err != nil:
 					g.finishCheck(err)
-				case isKnown:
+				case origin == originOwn:
 					writeMarker()
 				default:
-					g.sampledStream = stream
+					g.sampledStream, g.hasForeignStream = stream, g.hasForeignStream || origin == originForeign
 					g.claimPrefix(markerName, remainingCount-1)
 				}
 			})
@@ -149,33 +166,60 @@ func (g *prefixGuard) finishCheck(err error) {
 	}
 }
 
-// isKnownObject reports an object that has a descriptor in this cluster, or that isOwnUpload accepts.
-func (g *prefixGuard) isKnownObject(stream string, object record.Descriptor, done func(bool, error)) {
-	g.node.Lease.ListDescriptors(stream, object.Start, 1, func(page []record.Descriptor, err error) {
-		if sealed := findSegment(page, object.ID); err != nil || sealed != nil && sealed.Start == object.Start && sealed.End == object.End {
-			done(err == nil, err)
-			return
-		}
-		g.readChosenRecord(stream, func(chosen record.Record, err error) {
-			if err != nil {
-				done(false, err)
+// classifyStream examines first, the stream's first object in the listing, and the object of one of this cluster's descriptors.
+func (g *prefixGuard) classifyStream(stream string, first record.Descriptor, done func(streamOrigin, error)) {
+	continueUnlessOwn := func(next func()) func(bool, error) {
+		return func(isOwn bool, err error) {
+			if err != nil || isOwn {
+				done(originOwn, err)
 				return
 			}
-			g.isOwnUpload(stream, object, chosen, done)
+			next()
+		}
+	}
+	g.node.Archive.HasOwnClusterID(stream, first, continueUnlessOwn(func() {
+		g.readChosenRecord(stream, func(chosen record.Record, err error) {
+			if err != nil {
+				done(originForeign, err)
+				return
+			}
+			origin := originForeign
+			if first.End <= chosen.StartOffset && g.isPossibleSegmentID(first.ID, chosen) && g.node.Lease.GetMinEpoch() > 0 {
+				origin = originAmbiguous
+			}
+			g.hasDescribedObject(stream, first, chosen.StartOffset, continueUnlessOwn(func() { done(origin, nil) }))
 		})
+	}))
+}
+
+// hasDescribedObject looks up the object of the first archived segment at or after from. Without one, it
+// looks up that of the first segment, because an upload precedes the version that records it.
+func (g *prefixGuard) hasDescribedObject(stream string, first record.Descriptor, from protocol.Offset, done func(bool, error)) {
+	g.node.Lease.ListDescriptors(stream, from, maxSampledDescriptors, func(page []record.Descriptor, err error) {
+		listed := findSegment(page, first.ID)
+		switch {
+		case err != nil || len(page) == 0:
+			done(false, err)
+		case listed != nil && listed.Start == first.Start && listed.End == first.End:
+			done(true, nil)
+		default:
+			index := slices.IndexFunc(page, func(sealed record.Descriptor) bool { return sealed.Archived })
+			g.node.Archive.HasObject(stream, page[max(index, 0)], done)
+		}
 	})
 }
 
-// isOwnUpload needs no descriptor. A cluster's epochs start at the time of its bootstrap, which also tells it from
-// an earlier one with the same ID. Those of a cluster that release 3 or earlier created start at 1, so only the metadata
-// of the object identifies its uploader.
+// isPossibleSegmentID is false for the ID of an earlier cluster, even one with the same cluster ID, because epochs
+// start at the time of the bootstrap. Those of a cluster that release 3 or earlier created start at 1.
+func (g *prefixGuard) isPossibleSegmentID(id record.SegmentID, chosen record.Record) bool {
+	return id.Epoch >= g.node.Lease.GetMinEpoch() && id.Epoch <= chosen.Revision.Epoch
+}
+
+// isOwnUpload needs no descriptor. The epochs of concurrent clusters overlap, so it requires the object's metadata too.
 func (g *prefixGuard) isOwnUpload(stream string, object record.Descriptor, chosen record.Record, done func(bool, error)) {
-	switch minEpoch := g.node.Lease.GetMinEpoch(); {
-	case object.ID.Epoch < minEpoch || object.ID.Epoch > chosen.Revision.Epoch:
+	if !g.isPossibleSegmentID(object.ID, chosen) {
 		done(false, nil)
-	case minEpoch > 0:
-		done(true, nil)
-	default:
-		g.node.Archive.HasOwnClusterID(stream, object, done)
+		return
 	}
+	g.node.Archive.HasOwnClusterID(stream, object, done)
 }

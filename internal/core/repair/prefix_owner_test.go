@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -95,4 +96,87 @@ func TestClusterWithdrawsAClaimThatRacesWithAnother(t *testing.T) {
 	c.RunFor(3 * time.Minute)
 	require.False(t, c.store.Markers.HasOwnMarker)
 	require.Zero(t, c.store.UploadCount)
+}
+
+// raiseMinEpoch has the effect of an accepted loss, or of a bootstrap by release 4 or later.
+func (c *testCluster) raiseMinEpoch() {
+	node := c.getRunningNode()
+	node.Run(c.engines[node].Lease.ExcludeLostEpochs)
+	c.RunFor(time.Minute)
+}
+
+// Clusters that bootstrap within milliseconds of each other have overlapping epochs.
+func TestSweepSparesAForeignObjectWithAnEpochOfThisCluster(t *testing.T) {
+	c := newCluster(t, withArchive(true))
+	c.raiseMinEpoch()
+	sealed := c.publishSegments(2)
+	c.waitForStoredCopies(0)
+	foreignKey := c.addForeignObject(record.SegmentID{Epoch: sealed.ID.Epoch - 1, Version: 77})
+	c.deleteStream()
+	c.waitUntil(func() bool { return c.store.Objects.Len() == 1 })
+	c.restartNodes()
+	c.RunFor(3 * time.Minute)
+	require.Contains(t, maps.Collect(c.store.Objects.All()), foreignKey)
+}
+
+// requireClaim removes the marker, and expects the cluster to write it again.
+func (c *testCluster) requireClaim() {
+	c.store.Markers.HasOwnMarker = false
+	c.restartNodes()
+	c.RunFor(3 * time.Minute)
+	require.True(c.t, c.store.Markers.HasOwnMarker, "the cluster did not claim its prefix")
+}
+
+func TestClusterClaimsAPrefixWhoseFirstObjectIsForeign(t *testing.T) {
+	c := newCluster(t, withArchive(true))
+	c.raiseMinEpoch()
+	sealed := c.publishSegments(1)
+	c.waitForStoredCopies(0)
+	c.store.OwnUploads.Delete(getKey(sealed))
+	chunks, _ := c.store.Objects.Get(getKey(sealed))
+	c.store.Objects.Delete(getKey(sealed)) // The store lists objects with equal starts in the order of insertion.
+	c.addForeignObject(record.SegmentID{Epoch: 1, Version: 77})
+	c.store.Objects.Set(getKey(sealed), chunks)
+	c.requireClaim()
+}
+
+// leaveTrimmedObject makes the object of a deleted stream the only one under the prefix.
+func (c *testCluster) leaveTrimmedObject(hasMetadata bool) {
+	key := getKey(c.publishSegments(1))
+	c.waitForStoredCopies(0)
+	chunks, _ := c.store.Objects.Get(key)
+	c.deleteStream()
+	c.waitUntil(func() bool { return c.store.Objects.Len() == 0 })
+	c.RunFor(3 * time.Minute)
+	c.store.Objects.Set(key, chunks)
+	c.store.OwnUploads.Set(key, hasMetadata)
+}
+
+func TestClusterClaimsAPrefixWithOnlyItsTrimmedObject(t *testing.T) {
+	t.Run("without metadata", func(t *testing.T) {
+		c := newCluster(t, withArchive(true))
+		c.raiseMinEpoch()
+		c.leaveTrimmedObject(false)
+		c.requireClaim()
+	})
+	t.Run("below the minimum epoch", func(t *testing.T) {
+		c := newCluster(t, withArchive(true))
+		c.leaveTrimmedObject(true)
+		c.raiseMinEpoch()
+		c.requireClaim()
+	})
+}
+
+func TestKnownIssueClusterOfRelease3ClaimsAPrefixWithOnlyItsTrimmedObject(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1552", "the cluster did not claim its prefix")
+	c := newCluster(t, withArchive(true))
+	c.leaveTrimmedObject(false)
+	c.requireClaim()
+}
+
+func TestClusterUploadsWhileListingsOmitItsMarker(t *testing.T) {
+	c := newCluster(t, withArchive(true), func(c *testCluster) { c.store.HasStaleListing = true })
+	c.publishSegments(1)
+	c.waitForStoredCopies(0)
+	require.Equal(t, 1, c.store.Objects.Len())
 }

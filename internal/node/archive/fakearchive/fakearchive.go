@@ -22,6 +22,8 @@ type Store struct {
 	// OwnUploads has the objects whose metadata names the simulated cluster.
 	OwnUploads env.OrderedMap[record.SegmentKey, bool]
 	Markers    repair.OwnerMarkers
+	// HasStaleListing omits the simulated cluster's marker from listings.
+	HasStaleListing bool
 	// RemovedKey names an object that requests do not find until its next upload. It stays in Objects for an oracle.
 	RemovedKey record.SegmentKey
 	// IsUnavailable makes every request fail.
@@ -144,6 +146,7 @@ func (a *archive) ListOwnerMarkers(done func(repair.OwnerMarkers, error)) {
 	var markers repair.OwnerMarkers
 	a.startRequest(func() error {
 		markers = a.Markers
+		markers.HasOwnMarker = markers.HasOwnMarker && !a.HasStaleListing
 		return nil
 	}, func(err error) { done(markers, err) })
 }
