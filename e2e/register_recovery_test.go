@@ -90,3 +90,34 @@ func TestRunningNodeReplacesCorruptRegisters(t *testing.T) {
 	c.waitUntilReady(node)
 	require.Zero(t, node.CountUnexpectedExits())
 }
+
+// K1412: no catch-up can finish without the stopped peer, so only a restore removes the quarantine.
+func TestQuarantinedRegistersAreRestoredWhileAPeerIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", ""))
+	node := c.Nodes[0]
+	require.NoError(t, c.Nodes[2].Kill())
+	require.NoError(t, node.Kill())
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "registers", "MANIFEST-*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, path+".hidden"))
+	}
+	require.NoError(t, node.Start())
+	quarantine := filepath.Join(node.DataDirectory, "registers.quarantined")
+	waitUntil(t, "the registers are quarantined", func() bool {
+		_, err := os.Stat(quarantine)
+		return err == nil
+	})
+	for _, path := range paths {
+		path = filepath.Join(quarantine, filepath.Base(path))
+		require.NoError(t, os.Rename(path+".hidden", path))
+	}
+	waitUntil(t, "the registers are restored", func() bool {
+		_, err := os.Stat(quarantine)
+		return os.IsNotExist(err)
+	})
+	require.NoError(t, c.Nodes[2].Start())
+	c.waitUntilReady(node)
+	require.Zero(t, node.CountUnexpectedExits())
+}

@@ -19,7 +19,7 @@ type registerRecovery struct{ verifies, restores bool }
 
 func (r registerRecovery) Error() string {
 	if r.restores {
-		return "most acceptors of a shard lack their registers, and the quarantined ones are readable again"
+		return "the catch-up has not finished, and the quarantined ones are readable again"
 	}
 	return "the registers are corrupt"
 }
@@ -53,18 +53,19 @@ func (n *node) startRegisterMonitor(store *storage.Store) {
 	}()
 }
 
-// checkQuarantine discards the quarantined registers after the catch-up. It restores them only if that cannot
-// finish, because a restore drops the votes that this node has cast since.
+// checkQuarantine discards the quarantined registers after the catch-up. A restore drops the votes that this node
+// has cast since, so it restores them only if there are none, or if the catch-up cannot finish.
 func (n *node) checkQuarantine(ctx context.Context, store *storage.Store) (remains, shouldRestore bool) {
 	var status lease.Status
+	var hasHistory bool
 	isSynced := make(chan struct{})
 	n.loop.Run(func() {
-		status = n.engine.Lease.GetStatus()
+		status, hasHistory = n.engine.Lease.GetStatus(), n.engine.Lease.HasHistory()
 		if status.IsCaughtUp {
 			n.engine.Lease.WaitUntilSynced(func() { close(isSynced) })
 		}
 	})
-	if status.LostShardCount > 0 {
+	if status.LostShardCount > 0 || !status.IsCaughtUp && !hasHistory {
 		return true, store.VerifyQuarantinedRegisters() == nil
 	}
 	if !status.IsCaughtUp {

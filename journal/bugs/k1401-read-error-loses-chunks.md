@@ -19,4 +19,4 @@ Reading the code showed three worse cases:
 **Tests.** `TestReadErrorThatPassesDestroysNothing` starts an error at each read of a store's life, for one attempt, five, or all later ones.
 `TestUnreadableChunksAreNeitherAbsentNorForgotten`. The simulator has the fault `read_errors`, and `TestReadErrorOnAllReplicasTruncatesNoAckedTail`.
 
-**Cost.** A recovery that needs the reply of a replica with a bad block waits up to 5 minutes.
+**Cost.** A recovery that needs the reply of a replica with a bad block waits 5 minutes. The first version then trusted the short end (k1410-long-read-error-truncates-acked-bytes.md).

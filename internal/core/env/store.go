@@ -15,8 +15,10 @@ var (
 	// ErrCorrupt reports that stored bytes fail their checksum, or that the device or the filesystem
 	// has lost them. No error but this one and ErrNotStored says anything about what is stored.
 	ErrCorrupt = errors.New("stored data fails its checksum")
-	// ErrUnreadable reports an I/O error that has not lasted long enough to count as permanent.
+	// ErrUnreadable reports an I/O error, which may pass.
 	ErrUnreadable = errors.New("stored data is unreadable for now")
+	// ErrPersistentReadError accompanies an ErrUnreadable of FindEnd that has lasted long enough to be a bad block.
+	ErrPersistentReadError = errors.New("the I/O error may be permanent")
 	// ErrDiskFull reports a write that was refused for lack of space. Later writes may succeed.
 	ErrDiskFull = errors.New("disk is full")
 	// ErrQueueFull reports a request that was refused because too many are pending, or for lack of

@@ -158,6 +158,11 @@ func (s *Service) GetAcceptors(stream string) []topology.NodeID {
 	return s.chosenMap.GetAcceptors(stream)
 }
 
+// HasHistory reports whether this store has completed L5 in some group, and so may hold votes.
+func (s *Service) HasHistory() bool {
+	return slices.ContainsFunc(s.listAllMembers(), func(self *member) bool { return self.HasHistory })
+}
+
 // GetStatus returns the state of this node as an acceptor.
 func (s *Service) GetStatus() Status {
 	isCatchingUp := func(shard localShard) bool { return shard.current != nil && !shard.current.isCaughtUp }

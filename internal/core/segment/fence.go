@@ -1,8 +1,10 @@
 package segment
 
 import (
+	"errors"
 	"math"
 
+	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/protocol"
@@ -142,8 +144,12 @@ func (r *Replica) findStoredEnd(request *Fence, reply *FenceReply, done func(*Fe
 	r.chunks.FindEnd(request.Key, from, request.Verify, func(end protocol.Offset, err error) {
 		isAuthoritative := r.matchesWitness(request.Key, request.Boot, end)
 		if err != nil && !coversAcknowledgedChunks(err, isAuthoritative) {
-			done(nil, err)
-			return
+			// A recovery of release 0.4 would ignore the flag.
+			reply.HasUnreadableEnd = errors.Is(err, env.ErrPersistentReadError) && r.env.HasMinRelease(topology.Release5)
+			if !reply.HasUnreadableEnd {
+				done(nil, err)
+				return
+			}
 		}
 		reply.End, reply.IsAuthoritative = end, isAuthoritative
 		r.countStoredFlags(request.Key, from, reply, done)

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
@@ -104,16 +105,43 @@ func (e *fileErasure) releaseRecords(headers []recordHeader) (isReleased map[int
 	return isReleased
 }
 
+// getOutputLimit returns the space for an output. It may use the reserve, but leaves the databases what they need to open.
+func (e *fileErasure) getOutputLimit() (int64, error) {
+	usage, err := e.files.GetDiskUsage(e.Directory)
+	return int64(usage.AvailBytes) - min(ballastBytes, int64(usage.TotalBytes/64)), err
+}
+
+// moveFittingRuns follows a move of selected that lacked space. It moves the first runs, whose blocks then make room for the next attempt.
+func (e *fileErasure) moveFittingRuns(selected []recordHeader) error {
+	limitBytes, err := e.getOutputLimit()
+	if err != nil {
+		return err
+	}
+	selected = slices.DeleteFunc(selected, func(header recordHeader) bool { // The first move has released the replaced ones.
+		_, isLive := slices.BinarySearchFunc(e.live, header, func(a, b recordHeader) int { return cmp.Compare(a.location.position, b.location.position) })
+		return !isLive
+	})
+	var runEnds []int
+	for end := 0; end < len(selected); {
+		end += countRunRecords(selected[end:])
+		runEnds = append(runEnds, end)
+	}
+	runCount := sort.Search(len(runEnds), func(index int) bool { return countOutputBytes(selected[:runEnds[index]]) > limitBytes })
+	if runCount == 0 {
+		return nil
+	}
+	return e.moveRecords(selected[:runEnds[runCount-1]])
+}
+
 func (e *fileErasure) writeOutput(headers []recordHeader) error {
 	output, outputErr := e.selectOutput()
-	usage, usageErr := e.files.GetDiskUsage(e.Directory)
+	limitBytes, usageErr := e.getOutputLimit()
 	err := cmp.Or(outputErr, usageErr)
 	if err != nil {
 		return err
 	}
-	// It may use the reserve, but leaves the databases what they need to open.
-	if neededBytes := countOutputBytes(headers); int64(usage.AvailBytes) < neededBytes+min(ballastBytes, int64(usage.TotalBytes/64)) {
-		return fmt.Errorf("%w: available_bytes=%d, needed_bytes=%d", env.ErrDiskFull, usage.AvailBytes, neededBytes)
+	if neededBytes := countOutputBytes(headers); neededBytes > limitBytes {
+		return fmt.Errorf("%w: usable_bytes=%d, needed_bytes=%d", env.ErrDiskFull, limitBytes, neededBytes)
 	}
 	defer func() { _ = e.files.Remove(e.getTemporaryPath()) }()
 	relocations, err := e.copyRecords(headers, output)

@@ -65,12 +65,12 @@ func (d *knownDamage) forgetFile(file fileID) {
 	}
 }
 
-// checkEndIsCertain returns ErrUnreadable if the chunks of key may continue at end once a recent I/O error passes.
+// checkEndIsCertain returns ErrUnreadable if the chunks of key may continue at end once an I/O error passes.
 // A recovery would otherwise seal the segment there, if shared storage gives all replicas that error.
 func (s *chunkStore) checkEndIsCertain(key record.SegmentKey, end protocol.Offset) error {
-	isUncertain := false
+	isUncertain, isRecent := false, false
 	noteError := func(foundAt time.Time) {
-		isUncertain = isUncertain || time.Since(foundAt).Abs() < s.limits.ioErrorTimeout
+		isUncertain, isRecent = true, isRecent || time.Since(foundAt).Abs() < s.limits.ioErrorTimeout
 	}
 	err := s.index.visitFileKeys(incompletePrefix, func(_ fileID, value []byte) {
 		seconds, _ := binary.Uvarint(value)
@@ -84,8 +84,12 @@ func (s *chunkStore) checkEndIsCertain(key record.SegmentKey, end protocol.Offse
 			return false
 		})
 	}
-	if err == nil && isUncertain {
-		return fmt.Errorf("segment %s may continue at offset %d: %w", key, end, env.ErrUnreadable)
+	if err != nil || !isUncertain {
+		return err
 	}
-	return err
+	err = fmt.Errorf("segment %s may continue at offset %d: %w", key, end, env.ErrUnreadable)
+	if isRecent {
+		return err
+	}
+	return fmt.Errorf("%w: %w", err, env.ErrPersistentReadError)
 }

@@ -243,7 +243,9 @@ func TestUnreadableFileCostsOnlyItsChunks(t *testing.T) {
 	}
 	require.False(t, store.Chunks().GetHealth().Failed)
 	require.NotContains(t, findFiles(t, files, "/data", chunkFileSuffix), paths[1])
-	require.Zero(t, store.findEnd(newKey("b"), 0, false))
+	end, err := store.tryFindEnd(newKey("b"))
+	require.Zero(t, end)
+	require.ErrorIs(t, err, env.ErrPersistentReadError)
 
 	require.NoError(t, store.Close())
 	require.NoError(t, files.RemoveAll("/data/index"))

@@ -65,7 +65,7 @@ func (d *database) openAndLoad(loadState func() error, verifiesTables bool) erro
 // openOrReplace opens the database. It empties one that cannot be opened or fails loadState. With a marker,
 // it empties one that can be recomputed, and verifies any other.
 func (d *database) openOrReplace(loadState func() error, verifiesTables bool) error {
-	hasMarker, err := hasPath(d.disk.files, d.getMarkerPath())
+	hasMarker, _, err := d.findMarkers()
 	if err != nil {
 		return err
 	}

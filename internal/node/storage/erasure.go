@@ -103,7 +103,11 @@ func (r *reclaimer) eraseFile(file fileID, isIncomplete bool) error {
 	if err != nil {
 		return err
 	}
-	moveErr := e.moveRecords(e.selectRecords())
+	selected := e.selectRecords()
+	moveErr := e.moveRecords(slices.Clone(selected))
+	if errors.Is(moveErr, env.ErrDiskFull) && !e.lacksHoles {
+		moveErr = cmp.Or(e.moveFittingRuns(selected), moveErr)
+	}
 	if moveErr != nil && !errors.Is(moveErr, env.ErrDiskFull) { // The blocks that need no copy are still freed.
 		return moveErr
 	}
@@ -240,10 +244,7 @@ func (e *fileErasure) verifyRecords(suspects []recordHeader) error {
 // would leave parts of the moved records beside others, where their own deletion would not find them.
 func (e *fileErasure) selectRecords() (selected []recordHeader) {
 	for rest := e.live; len(rest) > 0; {
-		count := 1
-		for count < len(rest) && rest[count].location.position < roundUpToBlock(rest[count-1].getEndPosition()) {
-			count++
-		}
+		count := countRunRecords(rest)
 		if e.scan.strayBlocks.overlaps(extent{rest[0].location.position, rest[count-1].getEndPosition()}) {
 			selected = append(selected, rest[:count]...)
 		}
@@ -253,6 +254,15 @@ func (e *fileErasure) selectRecords() (selected []recordHeader) {
 		return slices.Clone(e.live)
 	}
 	return selected
+}
+
+// countRunRecords returns how many of headers, which are ordered by position, shared blocks connect to the first.
+func countRunRecords(headers []recordHeader) int {
+	count := 1
+	for count < len(headers) && headers[count].location.position < roundUpToBlock(headers[count-1].getEndPosition()) {
+		count++
+	}
+	return count
 }
 
 // freeBlocks punches out the stray blocks, except those of a record that stays.

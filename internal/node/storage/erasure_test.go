@@ -308,3 +308,19 @@ func TestKnownIssueErasureOfManyFilesMissesTheDeadline(t *testing.T) {
 		require.Zero(t, countStoredFragments(t, files, deleted), "deleted bytes remain")
 	})
 }
+
+// K1413
+func TestErasureNeedsNoSpaceForAllOfItsCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, key := newFaultFS(), newKey("1")
+		store := openConfiguredStore(t, files, Config{CommitInterval: time.Millisecond}, defaultLimits)
+		segments := appendMixedStreams(store, rand.New(rand.NewPCG(1, 0)), 150)
+		deleted := segments[key]
+		delete(segments, key)
+		files.setAvailableBytes(ballastBytes + 64<<10)
+		require.NoError(t, <-store.startDelete(key))
+		time.Sleep(erasureDeadline)
+		require.Zero(t, countStoredFragments(t, files, deleted))
+		store.requireSegments(segments)
+	})
+}

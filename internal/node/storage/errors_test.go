@@ -27,8 +27,14 @@ func checkDamageIsRepairable(t *testing.T, errno syscall.Errno) {
 		require.NoError(t, <-store.startAppend(key, chunks))
 		files.injectFault(operation, findFiles(t, files, "/data", chunkFileSuffix)[0], func() error { return errno })
 
-		require.Zero(t, store.findEnd(key, 0, true), "%s: %v", operation, errno)
-		_, err := store.readFrom(key, 0)
+		end, err := store.tryFindEnd(key)
+		require.Zero(t, end, "%s: %v", operation, errno)
+		if errno == syscall.ENOENT {
+			require.NoError(t, err)
+		} else {
+			require.ErrorIs(t, err, env.ErrPersistentReadError)
+		}
+		_, err = store.readFrom(key, 0)
 		require.ErrorIs(t, err, env.ErrCorrupt)
 		require.NoError(t, <-store.startAppend(key, chunks))
 		store.requireChunks(key, chunks)

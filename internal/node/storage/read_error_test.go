@@ -183,8 +183,12 @@ func TestUnreadableChunksAreNeitherAbsentNorForgotten(t *testing.T) {
 				store.watchDamage(0)
 				_, err := store.tryFindEnd(key)
 				require.ErrorIs(t, err, env.ErrUnreadable)
+				require.NotErrorIs(t, err, env.ErrPersistentReadError)
 				time.Sleep(defaultLimits.ioErrorTimeout + time.Second)
-				require.Zero(t, store.findEnd(key, 0, true))
+				end, err := store.tryFindEnd(key)
+				require.Zero(t, end)
+				require.ErrorIs(t, err, env.ErrUnreadable)
+				require.ErrorIs(t, err, env.ErrPersistentReadError)
 				files.setHook(nil)
 				time.Sleep(time.Minute)
 				require.Equal(t, chunks[4].End(), store.findEnd(key, 0, false))
@@ -192,4 +196,31 @@ func TestUnreadableChunksAreNeitherAbsentNorForgotten(t *testing.T) {
 			})
 		}
 	}
+}
+
+// K1411: release 0.4 rebuilds its index if the marker exists, whatever its length.
+func TestIncompleteFileLeavesAMarkerForARollback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, key, chunks := newFaultFS(), newKey("a"), generateChunks(1, 0, 5, 5000)
+		require.NoError(t, <-openErasureStore(t, files).startAppend(key, chunks))
+		for _, event := range []string{"recovery", "restart", "rebuild"} {
+			files = files.cloneAfterCrash(0, 0)
+			files.injectFault("read", chunkFileSuffix, func() error { return syscall.EIO })
+			store := openErasureStore(t, files)
+			if event == "rebuild" {
+				store.chunks.reclaimer.requestRebuild()
+			}
+			time.Sleep(time.Minute)
+			require.Len(t, findFiles(t, files.cloneAfterCrash(0, 0), "/data", "index.corrupt"), 1, event)
+			hasMarker, _, err := store.chunks.index.findMarkers()
+			require.NoError(t, err)
+			require.False(t, hasMarker, event)
+		}
+		files = files.cloneAfterCrash(0, 0)
+		store := openErasureStore(t, files)
+		time.Sleep(time.Minute)
+		require.NoError(t, store.Close())
+		openErasureStore(t, files).requireChunks(key, chunks)
+		require.Empty(t, findFiles(t, files, "/data", ".corrupt"))
+	})
 }

@@ -96,7 +96,7 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 	if err != nil {
 		return err
 	}
-	err = r.index.removeMarker()
+	err = r.index.updateRollbackMarker()
 	if err != nil {
 		return err
 	}

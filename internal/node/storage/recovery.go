@@ -50,6 +50,10 @@ func recoverIndex(directory *chunkDirectory, index *chunkIndex, log *deletionLog
 	if err != nil {
 		return 0, err
 	}
+	err = ignoreError(index.updateRollbackMarker(), errCorruptDatabase)
+	if err != nil {
+		return 0, err
+	}
 	err = index.update(func(batch *indexBatch) {
 		for _, file := range longFiles {
 			if file < start.file { // It may be an earlier, preallocated state from a backup. An erasure verifies it.
