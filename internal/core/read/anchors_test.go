@@ -11,6 +11,7 @@ import (
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -27,11 +28,12 @@ func (r *recorder) computeAnchors(start, end protocol.Offset) (anchors []record.
 	return anchors
 }
 
-// removeChunkTimes leaves the stream as release 3 stored it, or without anchors as release 1 did. It restarts every node.
-func (r *recorder) removeChunkTimes(hasAnchors bool) {
+// removeChunkTimes leaves the stream as release 3 stored it. Segments from anchoredEnd on get no anchor, as in
+// release 1. It restarts every node.
+func (r *recorder) removeChunkTimes(anchoredEnd protocol.Offset) {
 	convertDescriptor := func(descriptor record.Descriptor) record.Descriptor {
 		descriptor.Preceding = record.ChunkTime{}
-		if hasAnchors && descriptor.End != 0 {
+		if descriptor.Start < anchoredEnd && descriptor.End != 0 {
 			descriptor.Anchors = r.computeAnchors(descriptor.Start, descriptor.End)
 		}
 		return descriptor
@@ -57,7 +59,7 @@ func (r *recorder) removeChunkTimes(hasAnchors bool) {
 		next.Open = new(convertDescriptor(*next.Open))
 	}
 	switch {
-	case !hasAnchors:
+	case next.SealedEnd >= anchoredEnd:
 	case next.Open != nil:
 		next.Anchors = r.computeAnchors(next.Open.Start, r.chunks[len(r.chunks)-1].End())
 	default:
@@ -84,7 +86,7 @@ func TestLiveStreamChangesFromAnchorsToTimes(t *testing.T) {
 			r.isRaw = isRaw
 			r.recordFor(8*time.Second, 1)
 			r.publisher.stopGenerating()
-			r.removeChunkTimes(true)
+			r.removeChunkTimes(read.NoEnd)
 			untimedCount := len(r.chunks)
 			r.connectTo("a/1")
 			r.recordFor(15*time.Second, 10)
@@ -109,7 +111,7 @@ func TestBacklogAfterTheUpgradeIsNotDatedBeforeAnAnchoredSession(t *testing.T) {
 	r.recordFor(5*time.Second, 1)
 	r.publisher.endStream()
 	r.RunFor(90 * time.Second)
-	r.removeChunkTimes(true)
+	r.removeChunkTimes(read.NoEnd)
 	r.beginSession()
 	r.addChunk(r.getTime().Add(-time.Hour))
 	r.connectTo("b/1")
@@ -118,15 +120,28 @@ func TestBacklogAfterTheUpgradeIsNotDatedBeforeAnAnchoredSession(t *testing.T) {
 	r.requireTimes(0, 1)
 }
 
-func TestSessionThatLostItsAnchorContinuesAtItsReceipt(t *testing.T) {
+// The owner of the second session failed before it had recorded an anchor.
+func TestSessionThatLostItsAnchorIsNotDatedBeforeThePreviousOne(t *testing.T) {
 	r := startRecorder(startCluster(t, 1))
 	r.recordFor(4*time.Second, 1)
-	r.publisher.stopGenerating()
-	r.removeChunkTimes(false)
-	untimedCount := len(r.chunks)
-	r.addChunk(r.getTime().Add(-time.Second))
+	r.publisher.endStream()
+	r.RunFor(90 * time.Second)
+	r.beginSession()
+	r.timestamp = chunkInterval
 	r.connectTo("b/1")
+	r.recordFor(chunkInterval, 1)
+	r.publisher.stopGenerating()
+	r.removeChunkTimes(r.chunks[r.sessionIndex].Offset)
+	untimedCount := len(r.chunks)
+	r.RunFor(2 * time.Second) // A continued timeline would date the next chunk that much too early.
+	r.addChunk(r.getTime())
+	r.connectTo("e/1")
+	r.recordFor(3*time.Second, 10)
+	r.publisher.endStream()
 	require.InDelta(t, r.chunks[untimedCount].recordedAt.UnixMilli(), r.readTimes()[untimedCount], 1)
+	for index, chunk := range r.chunks[:r.sessionIndex-1] {
+		require.InDelta(t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1)
+	}
 }
 
 func TestSegmentsWithoutAnchorsCountBackFromTheirSeal(t *testing.T) {
@@ -138,7 +153,7 @@ func TestSegmentsWithoutAnchorsCountBackFromTheirSeal(t *testing.T) {
 		r.publisher.endStream()
 		r.RunFor(90 * time.Second)
 	}
-	r.removeChunkTimes(false)
+	r.removeChunkTimes(0)
 	r.beginSession()
 	r.connectTo("b/1")
 	r.recordFor(10*time.Second, 1)
