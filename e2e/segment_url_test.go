@@ -100,14 +100,23 @@ func TestViewersShareTheSegmentsOfACachingProxyUntilADeletion(t *testing.T) {
 			playlist, _ := cluster.getLiveFile(cluster.Nodes[index], name+"?token="+issueStreamToken(t, cluster.Keyring, "news", auth.ActionRead, lifetime), http.StatusOK)
 			urls := regexp.MustCompile(`(?m)^[^#\n].*`).FindAllString(playlist, -1)
 			url := urls[len(urls)-2]
+			requestedAt := time.Now()
 			status, header := cluster.requestWithoutRedirect(proxy, origin, url)
 			require.Equal(t, http.StatusFound, status, url)
+			match := mediaURLPattern.FindStringSubmatch(header.Get("Location"))
+			require.NotNil(t, match, "the shared URL has no expiry")
+			seconds, _ := strconv.ParseInt(match[1], 10, 64) // The pattern allows only digits.
+			expiresAt := time.Unix(seconds, 0)
+			require.WithinRange(t, expiresAt, requestedAt.Add(time.Hour), time.Now().Add(2*time.Hour), url)
 			status, header = cluster.requestWithoutRedirect(proxy, origin, header.Get("Location"))
 			require.Equal(t, http.StatusOK, status, url)
 			require.Equal(t, index > 0 || name == "replay.m3u8", header.Get("X-Cache") == "HIT", url)
 			var maxAgeSeconds int
 			_, err := fmt.Sscanf(header.Get("Cache-Control"), "public, max-age=%d", &maxAgeSeconds)
 			require.NoError(t, err)
+			if header.Get("X-Cache") != "HIT" { // A hit repeats the header of an earlier request.
+				require.LessOrEqual(t, float64(maxAgeSeconds), expiresAt.Sub(requestedAt).Seconds(), url)
+			}
 			require.LessOrEqual(t, maxAgeSeconds, 2*60*60)
 			viewerURLs = append(viewerURLs, url)
 		}
