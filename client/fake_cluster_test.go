@@ -43,6 +43,8 @@ type fakeCluster struct {
 	attempt     uint32
 	isEnded     bool
 	isTimedOut  bool
+	// omitsLatest leaves Session.Latest empty, like a node of release 0.4.
+	omitsLatest bool
 	// endedSession was ended by an operator's request, at endOffset.
 	endedSession int
 	endOffset    *protocol.Offset
@@ -60,6 +62,8 @@ type fakeNode struct {
 	roundTrip time.Duration
 	mode      nodeMode
 	refusal   *protocol.Refuse
+	// resumeRefusal answers only a Hello with a resume token.
+	resumeRefusal *protocol.Refuse
 	// redirectTo answers every Hello that accepts a redirect.
 	redirectTo string
 	// modifyReply changes the frames of a read.

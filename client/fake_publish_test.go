@@ -210,7 +210,12 @@ func (n *fakeNode) applyHello(socket *fakeSocket, hello *protocol.Hello) []proto
 	case session == 0:
 		c.lastSession++
 		latest := protocol.LatestSession{Epoch: protocol.Epoch(c.session), IsEnded: c.isEnded || c.session != 0 && c.session == c.endedSession, IsTimedOut: c.isTimedOut}
+		if c.omitsLatest {
+			latest = protocol.LatestSession{}
+		}
 		return []protocol.Frame{&protocol.Session{ResumeToken: strconv.Itoa(c.lastSession), Latest: latest}}
+	case n.resumeRefusal != nil:
+		return []protocol.Frame{n.resumeRefusal}
 	case session < c.session:
 		return []protocol.Frame{createRefusal(protocol.CodeSessionReplaced)}
 	case session == c.endedSession:

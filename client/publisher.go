@@ -93,7 +93,7 @@ type Publisher struct {
 	isRecovering bool
 	// sessionFinishedAt is when the last byte of a recovered session was acked that can take no more.
 	sessionFinishedAt time.Time
-	// hasCheckedBroadcast is set by checkBroadcast, for one session of a predecessor.
+	// hasCheckedBroadcast is set by checkBroadcast, for one session of a predecessor. A disconnect before the first Resume clears it.
 	hasCheckedBroadcast bool
 	// hasContinuousInput is set by ExpectContinuousInput. activeAt is the time of that call or of the last ack.
 	hasContinuousInput bool

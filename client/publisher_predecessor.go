@@ -18,8 +18,6 @@ import (
 // a session starts one only directly after the delivery of the orphan before it, and only if no other session has followed.
 
 const (
-	// maxOrphanAge is the default timeout of a broadcast. It decides without a connection, and for a node of release 0.4.
-	maxOrphanAge = 10 * time.Minute
 	// maxLiveFirstWait is how long the input of a connected live-first Publisher waits for the backlogs of earlier runs.
 	maxLiveFirstWait = 2 * time.Second
 	// inFlightTimeout limits the wait for the acks of what is then in flight, which an export would repeat.
@@ -27,9 +25,10 @@ const (
 )
 
 var (
-	errBroadcastEnded  = errors.New("its broadcast has ended")
-	errStreamTakenOver = errors.New("another publisher has taken the stream")
-	errLiveInputWaited = fmt.Errorf("live-first input has waited for %v", maxLiveFirstWait)
+	errBroadcastEnded   = errors.New("its broadcast has ended")
+	errBroadcastUnknown = errors.New("the node does not report whether its broadcast is open; that requires release 0.5")
+	errStreamTakenOver  = errors.New("another publisher has taken the stream")
+	errLiveInputWaited  = fmt.Errorf("live-first input has waited for %v", maxLiveFirstWait)
 )
 
 // deliverOrphans returns once each orphan that isOwnBacklog is delivered, or is being exported.
@@ -74,8 +73,6 @@ func checkOrphan(orphan spool.Orphan, followsDelivery bool) error {
 		return errors.New("its export has begun")
 	case !orphan.HasResumed && !followsDelivery:
 		return errors.New("it has no session, and could replace another publisher")
-	case time.Since(orphan.WrittenAt).Abs() > maxOrphanAge:
-		return fmt.Errorf("it is older than %v", maxOrphanAge)
 	default:
 		return nil
 	}
@@ -152,6 +149,8 @@ func (p *Publisher) checkBroadcast(latest protocol.LatestSession) error {
 	switch {
 	case latest.IsTimedOut, latest.IsEnded && !p.session.HasResumed:
 		p.stop(errBroadcastEnded)
+	case latest.Epoch == 0:
+		p.stop(errBroadcastUnknown)
 	case latest.Epoch > p.options.previousEpoch && !p.session.HasResumed:
 		p.stop(errStreamTakenOver)
 	}

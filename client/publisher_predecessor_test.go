@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/client/internal/spool"
+	"github.com/covey-live/baton/protocol"
 )
 
 // readRunExports returns the content of each export by its path.
@@ -44,6 +45,7 @@ func TestBacklogsEnterOnlyTheirOwnOpenBroadcast(t *testing.T) {
 		"ended":     func(c *fakeCluster) { c.endedSession = c.session },
 		"replaced":  func(c *fakeCluster) { c.lastSession++; c.session = c.lastSession },
 		"timed out": func(c *fakeCluster) { c.isTimedOut = true },
+		"unknown":   func(c *fakeCluster) { c.omitsLatest = true },
 	} {
 		for deliveredCount, expected := range [][]string{{"b", "c"}, {"c"}} {
 			t.Run(name+" before "+expected[0], func(t *testing.T) {
@@ -66,6 +68,38 @@ func TestBacklogsEnterOnlyTheirOwnOpenBroadcast(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestBroadcastCheckIsRepeatedAfterADisconnectBeforeResume(t *testing.T) {
+	for isTimedOut, expected := range map[bool]string{false: "abc", true: "ac"} {
+		t.Run(strconv.FormatBool(isTimedOut), func(t *testing.T) {
+			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+				directory, node := cluster.leaveBacklog(), cluster.nodes[0]
+				cluster.runLocked(func() { node.helloCount, node.resumeRefusal = 0, createRefusal(protocol.CodeNoQuorum) })
+				run := cluster.startInStateDirectory(directory)
+				for helloCount := 0; helloCount < 2; cluster.runLocked(func() { helloCount = node.helloCount }) {
+					time.Sleep(time.Millisecond)
+					synctest.Wait()
+				}
+				cluster.runLocked(func() { node.resumeRefusal, cluster.isTimedOut = nil, isTimedOut })
+				run.finishWithText(t, "c")
+				require.Equal(t, expected, cluster.readLog())
+				if isTimedOut {
+					requireExport(t, directory, "b", run.warnings)
+				}
+			})
+		})
+	}
+}
+
+func TestOldBacklogOfAnOpenBroadcastIsDelivered(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		directory := cluster.leaveBacklog()
+		time.Sleep(time.Hour)
+		cluster.startInStateDirectory(directory).finishWithText(t, "c")
+		require.Equal(t, "abc", cluster.readLog())
+		requireEmptyDirectory(t, directory)
+	})
 }
 
 // The fake node grants no live log, so megabytes are in flight. Only the faster uplink delivers them within inFlightTimeout.

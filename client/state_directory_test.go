@@ -140,12 +140,34 @@ func TestEveryStopKeepsTheBacklog(t *testing.T) {
 	}
 }
 
+// listDeliverableOrphans returns the directories of the backlogs that have a session, or directly follow a deliverable one.
+func listDeliverableOrphans(directory string) (deliverable []string) {
+	isDeliverable := false
+	for _, orphan := range spool.ListOrphans(unsyncedFileSystem, directory, "news", "", true) {
+		if orphan.UnackedBytes == 0 {
+			continue
+		}
+		isDeliverable = isDeliverable || orphan.HasResumed
+		if isDeliverable {
+			deliverable = append(deliverable, orphan.Directory)
+		}
+	}
+	return deliverable
+}
+
 // A backlog that continues no session is exported. Every other one must be in the stream.
 func TestRandomCrashesStoreEveryByteOnce(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
 		synctest.Test(t, func(t *testing.T) {
 			cluster, random, directory, expected := newFakeCluster(t, 1), rand.New(rand.NewPCG(seed, 0)), t.TempDir(), ""
+			requireNoOtherExportReason := func(run *stateRun, allowsClose bool) {
+				for _, line := range strings.Split(run.warnings, "\n") {
+					if strings.Contains(line, "was not delivered") && (!allowsClose || !strings.Contains(line, ErrClosed.Error())) {
+						require.Contains(t, line, "it has no session", "seed=%d", seed)
+					}
+				}
+			}
 			for range 4 {
 				run := cluster.startInStateDirectory(directory)
 				for range random.IntN(6) {
@@ -158,23 +180,24 @@ func TestRandomCrashesStoreEveryByteOnce(t *testing.T) {
 				}
 				time.Sleep(time.Millisecond)
 				directory = crashRun(t, run)
-				for _, line := range strings.Split(run.warnings, "\n") {
-					if strings.Contains(line, "was not delivered") && !strings.Contains(line, ErrClosed.Error()) {
-						require.Contains(t, line, "it has no session", "seed=%d", seed)
-					}
-				}
+				requireNoOtherExportReason(run, true)
 			}
 			cluster.setMode(1, modeLive)
 			cluster.runLocked(func() { cluster.isWithholdingAcks = false })
+			deliverable := listDeliverableOrphans(directory)
 			last := cluster.startInStateDirectory(directory)
 			last.finishWithText(t, "z")
+			requireNoOtherExportReason(last, false)
 			for path, exported := range readRunExports(t, directory) {
 				require.Contains(t, expected, exported, "seed=%d", seed)
 				require.Contains(t, last.warnings, path, "seed=%d", seed)
 				expected = strings.Replace(expected, exported, "", 1)
+				require.NotContains(t, deliverable, filepath.Dir(path), "seed=%d", seed)
+				require.Empty(t, listRunFiles(t, directory, "*.chunks"), "seed=%d", seed)
+				require.NoError(t, os.RemoveAll(filepath.Dir(path)))
 			}
 			require.Equal(t, expected+"z", cluster.readLog(), "seed=%d", seed)
-			require.Empty(t, listRunFiles(t, directory, "*.chunks"))
+			requireEmptyDirectory(t, directory)
 		})
 	}
 }
@@ -204,7 +227,7 @@ func TestBacklogThatCannotResumeIsExportedAndStopsNoStart(t *testing.T) {
 		"ended":         {func(c *fakeCluster, _ string) { c.runLocked(func() { c.endedSession = c.session }) }, "b"},
 		"replaced":      {func(c *fakeCluster, _ string) { c.runLocked(func() { c.lastSession++; c.session = c.lastSession }) }, "b"},
 		"timed out":     {func(c *fakeCluster, _ string) { c.runLocked(func() { c.isTimedOut = true }) }, "b"},
-		"old":           {func(*fakeCluster, string) { time.Sleep(maxOrphanAge + time.Second) }, "b"},
+		"unknown":       {func(c *fakeCluster, _ string) { c.runLocked(func() { c.omitsLatest = true }) }, "b"},
 		"stale attempt": {func(c *fakeCluster, _ string) { c.runLocked(func() { c.attempt = 1 << 20 }) }, "b"},
 		"manifest":      {damageFile("session.*"), "ab"},
 		"watermark":     {damageFile(spool.WatermarkFileName), "b"},

@@ -14,7 +14,7 @@
 - A second, ordinary Publisher delivers an earlier run's spool. If it fails in any way, the spool is exported in the background and the new input starts.
 - An orderly exit exports instead of keeping the session. Otherwise `generate | baton publish || generate | baton publish` would store the first run's backlog too.
 - After a stop, the command keeps writing to the spool until its input has closed. The write that a full buffer blocks would otherwise be lost.
-- A backlog is delivered only [into its own open broadcast](bugs/k1470-recovered-backlog-enters-another-broadcast.md), and never after 10 minutes. The first version took that age from the file's modification time, which each recovery renews; the test of random crashes found it.
+- A backlog is delivered only [into its own open broadcast](bugs/k1470-recovered-backlog-enters-another-broadcast.md), as a node reports it. An age limit of 10 minutes was tried for nodes of 0.4, and [failed](bugs/k1477-backlog-enters-an-unchecked-broadcast.md). Its first version took the age from the file's modification time, which each recovery renews; the test of random crashes found it.
 
 ## Delay
 
@@ -32,6 +32,6 @@ The slow syncs took 1 s each, through strace, which also accounts for that row's
 ## Limits
 
 - A disk that hangs delays the start by up to 3 s, and an exit until a third interrupt. A kill then loses what it has not taken, and can repeat the bytes from before the first `Resume`.
-- New input waits for a recovered backlog, since it belongs to a later session. With live first it waits for 2 s, and the rest is exported. It first waits up to 2 s for the acks of what is in flight; without that, the file repeated 65 kB of the stream.
+- New input waits for a recovered backlog, since it belongs to a later session (K1479: 31 s for 10 MB over 3 Mbps). With live first it waits for 2 s, and the rest is exported. It first waits up to 2 s for the acks of what is in flight; without that, the file repeated 65 kB of the stream.
 - A publisher that was idle dials at its first byte. At a round trip of 200 ms that byte is committed after 0.96 s, against 0.14 s in 21b13ca5 (a tester's three alternating runs). A prepared connection would save about three round trips, but a node closes one without a session after 10 s; it is not built.
 - Acked chunks are deleted within about 6 s and never synced, but a filesystem may write them earlier.

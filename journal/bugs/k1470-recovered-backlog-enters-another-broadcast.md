@@ -7,7 +7,7 @@ The backlog of a timed-out broadcast delayed new live-first input by 43 s.
 
 **Fix.** The publisher of an orphan first sends a `Hello` without a token, and the node's `Session` says whether the stream has ended or timed out, and when its latest session began.
 An orphan without a session starts one only after the delivery of the orphan before it, and if no session has followed. Live-first input waits for 2 s. Everything else is exported.
-The stream's status was no option, since a publishing token cannot read it. An age alone was none either, since the timeout is a setting; 10 minutes remain as the limit offline and for a node of 0.4.
+The stream's status was no option, since a publishing token cannot read it. An age alone was none either, since the timeout is a setting. [K1477](k1477-backlog-enters-an-unchecked-broadcast.md) covers nodes of 0.4.
 
 **Tests.** `TestBacklogsEnterOnlyTheirOwnOpenBroadcast`, `TestLiveFirstInputDoesNotWaitForASlowBacklog`, `TestBacklogWithoutASessionIsExported`, `TestRunWithoutInputDeliversTheBacklogAndEndsNothing`.
 The last two replace tests of the old rules. `TestRandomCrashesStoreEveryByteOnce` now accepts a named file for a backlog without a session.

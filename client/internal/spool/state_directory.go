@@ -41,8 +41,6 @@ type Orphan struct {
 	Directory    string
 	UnackedBytes int64
 	HasResumed   bool
-	// WrittenAt is the time of the last append.
-	WrittenAt time.Time
 	// ExportedPaths are the files of earlier exports.
 	ExportedPaths []string
 	// Error says why the spool cannot resume.
@@ -134,23 +132,8 @@ func (o *Orphan) loadState(files FileSystem, isSameStream bool) bool {
 		_, _ = opened.exportAndRemove() // The next start tries again.
 		return len(o.ExportedPaths) > 0
 	}
-	o.WrittenAt = opened.findLastWriteTime()
 	opened.CloseFiles()
 	return true
-}
-
-// findLastWriteTime returns the time of the last intact record, or zero. A full disk can leave the last files empty.
-func (s *Spool) findLastWriteTime() (writtenAt time.Time) {
-	for _, start := range slices.Backward(s.fileStarts) {
-		content, _ := s.files.readFile(s.getFilePath(start)) // An unreadable file has no intact record.
-		for _, record := range scanRecords(content, start) {
-			writtenAt = time.UnixMilli(record.Time)
-		}
-		if !writtenAt.IsZero() {
-			break
-		}
-	}
-	return writtenAt
 }
 
 func listExports(directory string) (paths []string) {
