@@ -16,3 +16,5 @@ or its declaration. A start that leaves the witness unchanged until its first vo
 
 A node that has caught up in some shards does not restore, since that would drop its votes there. An accepted loss then still deletes the
 quarantine. A fix must merge both databases by shard.
+
+By reading: a start that cannot read its registers keeps an earlier quarantine in their place, although they may be newer, as after a rollback to 0.4.

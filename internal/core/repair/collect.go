@@ -40,10 +40,12 @@ func (c *collector) handleDeletedStream(_ env.Sender, message *deletedStream) {
 	c.collectStream(record.SegmentKey{Stream: message.Stream})
 }
 
-// collectStream checks the copies of a stream that follow after. The next sweep covers a store error.
+// collectStream checks the copies of a stream that follow after. A store error starts a sweep.
 func (c *collector) collectStream(after record.SegmentKey) {
-	c.node.Chunks.ListStreamSegments(after, 1, func(keys []record.SegmentKey, _ error) {
-		if len(keys) > 0 {
+	c.node.Chunks.ListStreamSegments(after, 1, func(keys []record.SegmentKey, err error) {
+		if err != nil {
+			c.collectionSweep.requestPass()
+		} else if len(keys) > 0 {
 			c.queueCollection(keys[0], 0)
 			c.collectStream(keys[0])
 		}

@@ -296,3 +296,18 @@ func TestNodeThatMissedADeletionFreesItsCopiesWithoutARestart(t *testing.T) {
 		})
 	}
 }
+
+// K1415
+func TestDeletionThatMeetsAStoreErrorIsRepeated(t *testing.T) {
+	c := newCluster(t)
+	disk := c.GetNode(c.publishSegments(1).Replicas[1].Node).Disk
+	c.RunFor(5 * time.Minute) // The checks of new copies end.
+	disk.RefusalProbability = 1
+	c.filterPackets(world.Drop, func(packet world.Packet) bool { return hasType(packet, "*repair.obsoleteCopy") })
+	c.deleteStream()
+	c.RunFor(5 * time.Minute)
+	require.Positive(t, c.countStoredCopies())
+	disk.RefusalProbability = 0
+	c.RunFor(2 * time.Minute)
+	require.Zero(t, c.countStoredCopies())
+}

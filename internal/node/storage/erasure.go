@@ -177,8 +177,11 @@ func (e *fileErasure) findLiveRecords(isIncomplete bool) (err error) {
 		e.live = append(e.live, header)
 	}
 	if err == nil && isIncomplete {
-		e.unknown = findUnknownExtents(intact, e.scan)
+		e.unknown = findUnknownExtents(intact, found, e.scan)
 		err = e.index.completeFile(e.file, unindexed, countTotalBytes(e.live), len(e.unknown) == 0)
+		if len(unindexed) > 0 { // Their segments may have been deleted while no listing had them.
+			e.notifyDamage(nil)
+		}
 	}
 	if err != nil {
 		return err
@@ -196,11 +199,18 @@ func (e *fileErasure) findLiveRecords(isIncomplete bool) (err error) {
 	return e.verifyRecords(append(suspects, missing...))
 }
 
-// findUnknownExtents returns the gaps between intact records that have an unreadable block.
-func findUnknownExtents(intact []extent, scan scanResult) (unknown []extent) {
+// findUnknownExtents returns the gaps between intact records that have an unreadable block, without the padding of the preceding write.
+func findUnknownExtents(intact []extent, found []recordHeader, scan scanResult) (unknown []extent) {
 	var start int64
 	for _, next := range append(intact, extent{scan.fileBytes, scan.fileBytes}) {
 		if gap := (extent{start, next.start}); scan.unreadableBlocks.overlaps(gap) {
+			padding := extent{start, roundUpToBlock(start)}
+			startsInPadding := func(header recordHeader) bool {
+				return padding.start <= header.location.position && header.location.position < padding.end
+			}
+			if !scan.strayBlocks.overlaps(padding) && !slices.ContainsFunc(found, startsInPadding) {
+				gap.start = padding.end
+			}
 			unknown = append(unknown, gap)
 		}
 		start = next.end

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/env"
@@ -222,5 +225,66 @@ func TestIncompleteFileLeavesAMarkerForARollback(t *testing.T) {
 		require.NoError(t, store.Close())
 		openErasureStore(t, files).requireChunks(key, chunks)
 		require.Empty(t, findFiles(t, files, "/data", ".corrupt"))
+	})
+}
+
+// K1415: the observer starts a sweep, which deletes the obsolete ones.
+func TestRecordsThatAreIndexedLateAreReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := newFaultFS()
+		require.NoError(t, <-openErasureStore(t, files).startAppend(newKey("a"), generateChunks(1, 0, 5, 5000)))
+		files = files.cloneAfterCrash(0, 0)
+		files.injectFault("read", chunkFileSuffix, func() error { return syscall.EIO })
+		store := openErasureStore(t, files)
+		var reportCount atomic.Int64
+		store.loop.Run(func() { store.Chunks().WatchDamage(0, func(*record.SegmentKey) { reportCount.Add(1) }) })
+		time.Sleep(time.Minute)
+		reportCount.Store(0)
+		files.setHook(nil)
+		time.Sleep(time.Minute)
+		require.Positive(t, reportCount.Load())
+	})
+}
+
+const badBlockPosition = 100 << 10
+
+// badBlockFS fails each read of a chunk file that includes badBlockPosition.
+type badBlockFS struct{ *faultFS }
+
+func (f badBlockFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.faultFS.Open(path, options...)
+	if err != nil || !strings.HasSuffix(path, chunkFileSuffix) {
+		return file, err
+	}
+	return badBlockFile{file}, nil
+}
+
+type badBlockFile struct{ vfs.File }
+
+func (f badBlockFile) ReadAt(data []byte, position int64) (int, error) {
+	if position <= badBlockPosition && badBlockPosition < position+int64(len(data)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(data, position)
+}
+
+// K1416
+func TestBadBlockKeepsOnlyItsOwnDeletedRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, key, chunks := newFaultFS(), newKey("a"), generateChunks(1, 0, 20, 11_000)
+		store := openConfiguredStore(t, files, Config{}, defaultLimits)
+		retained := generateChunks(2, 0, 1, 11_000)
+		require.NoError(t, <-store.startAppend(newKey("retained"), retained))
+		for index := range chunks {
+			require.NoError(t, <-store.startAppend(key, chunks[index:index+1]))
+		}
+		files = files.cloneAfterCrash(0, 0)
+		noRetryDelay := defaultLimits
+		noRetryDelay.readRetryUnit = 0
+		store = openConfiguredStore(t, badBlockFS{files}, Config{}, noRetryDelay)
+		require.NoError(t, <-store.startDelete(key))
+		time.Sleep(erasureDeadline)
+		require.Zero(t, countStoredFragments(t, files, slices.Delete(chunks, 7, 8))) // That record has badBlockPosition.
+		store.requireChunks(newKey("retained"), retained)
 	})
 }

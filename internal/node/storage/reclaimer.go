@@ -273,8 +273,10 @@ func (r *reclaimer) removeSegmentEntries(target deletion, onRemoved func(recordH
 func (r *reclaimer) freeExtents(file fileID, extents []extent, hasWholeSegments bool) {
 	liveBytes, countErr := r.index.countLiveBytes(file)
 	summary, summaryErr := r.index.getSummary(file)
-	err := cmp.Or(countErr, summaryErr)
-	if err == nil && (liveBytes == 0 || r.isFileDamaged(file)) {
+	// In an incomplete file only intact records bound the ranges that an erasure must keep, so it comes before any hole.
+	isIncomplete, lookupErr := r.index.hasFileKey(incompletePrefix, file)
+	err := cmp.Or(countErr, summaryErr, lookupErr)
+	if err == nil && (liveBytes == 0 || isIncomplete || r.isFileDamaged(file)) {
 		r.scheduleErasure(file, 0, false, true)
 		return
 	}
