@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 )
 
@@ -91,10 +92,9 @@ func TestRunningNodeReplacesCorruptRegisters(t *testing.T) {
 	require.Zero(t, node.CountUnexpectedExits())
 }
 
-// K1412: no catch-up can finish without the stopped peer, so only a restore removes the quarantine.
-func TestQuarantinedRegistersAreRestoredWhileAPeerIsDown(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, withSites("abc", ""))
+// restoreRegistersWithoutAPeer stops the third node, and makes the registers of the first unreadable for one start.
+// No catch-up can finish, so only a restore removes the quarantine.
+func restoreRegistersWithoutAPeer(t *testing.T, c *localcluster.Cluster) {
 	node := c.Nodes[0]
 	require.NoError(t, c.Nodes[2].Kill())
 	require.NoError(t, node.Kill())
@@ -117,7 +117,21 @@ func TestQuarantinedRegistersAreRestoredWhileAPeerIsDown(t *testing.T) {
 		_, err := os.Stat(quarantine)
 		return os.IsNotExist(err)
 	})
+}
+
+// K1412
+func TestQuarantinedRegistersAreRestoredWhileAPeerIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, withSites("abc", ""))
+	restoreRegistersWithoutAPeer(t, c.Cluster)
 	require.NoError(t, c.Nodes[2].Start())
-	c.waitUntilReady(node)
-	require.Zero(t, node.CountUnexpectedExits())
+	c.waitUntilReady(c.Nodes[0])
+	require.Zero(t, c.Nodes[0].CountUnexpectedExits())
+}
+
+func TestKnownIssueRestoredRegistersAwaitADeadPeer(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1414", "is catching up")
+	c := startCluster(t, withSites("abc", ""))
+	restoreRegistersWithoutAPeer(t, c.Cluster)
+	c.waitUntilReady(c.Nodes[0])
 }

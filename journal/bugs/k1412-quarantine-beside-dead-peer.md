@@ -18,3 +18,5 @@ A node that has caught up in some shards does not restore, since that would drop
 quarantine. A fix must merge both databases by shard.
 
 By reading: a start that cannot read its registers keeps an earlier quarantine in their place, although they may be newer, as after a rollback to 0.4.
+
+`TestKnownIssueRestoredRegistersAwaitADeadPeer` shows the wait.
