@@ -20,3 +20,18 @@ of each commit, and always with the clients of `f0b8339`. Delays are the p99 of 
 
 `slow-servers` varies widely. With three copies of it at once, the moved streams' figure was 874 to 3,987 in nine valid runs of `3028b0d`
 (median 1,742), and 853 to 10,096 in twelve of `f0b8339` (median 2,444). A regression there is possible, and not established.
+
+## The fixes of lost video, crashes and leaks, against 0.4
+
+`scripts/bench-quick` of each commit ran three times, alternately, on an otherwise idle virtual machine with 32 cores of AMD EPYC. Its host withheld up to 17% of the CPU time in one run.
+Delays are p99s in ms. Every run was valid, without a violation. The ranges overlap, except that the moved streams of `slow-servers` are faster, for a reason that was not traced.
+
+| Workload | Figure | `21b13ca5` | `8b400512` |
+|---|---|---|---|
+| `region-loss` | Acks of moved streams | 817, 980, 881 | 923, 911, 882 |
+| | CPU seconds | 114, 126, 88 | 100, 112, 92 |
+| `slow-servers` | Acks of moved streams | 948, 943, 968 | 777, 792, 824 |
+| | Acks in slow cities | 1,169, 1,104, 908 | 950, 1,378, 1,028 |
+| `small-streams` | Acks of moved streams | 461, 423, 424 | 476, 438, 432 |
+| | CPU seconds | 179, 160, 145 | 186, 151, 163 |
+| `narrow-uplinks` | Acks after a reset | 1,730, 1,734, 1,735 | 1,733, 1,759, 1,759 |

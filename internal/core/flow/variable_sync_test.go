@@ -85,18 +85,29 @@ func TestThirdCopiesKeepUpWhenSyncTimesChangeEachSecond(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed+1), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, seed+1, 3, 1, 1, func(byte, byte) time.Duration { return 4 * time.Millisecond })
-			c.establishStreams(c.Nodes[0], 5)
-			for index, node := range c.Nodes {
-				node.Disk.DrawSyncTime = func() time.Duration { // It is log-uniform from 5 to 300 ms, within a fifth.
-					exponent := rand.New(rand.NewPCG(10*seed+uint64(index), uint64(c.Now()/time.Second)*0x9e3779b97f4a7c15)).Float64()
-					return time.Duration(float64(5*time.Millisecond) * math.Pow(60, exponent) * (0.8 + 0.4*c.Random.Float64()))
-				}
-			}
-			c.RunFor(90 * time.Second)
-			require.Less(t, c.getMeanCopyLag(), 20*time.Second)
+			checkCopiesOnDriftingDisks(t, seed)
 		})
 	}
+}
+
+func TestKnownIssueThirdCopiesTrailInSomeSeedsWhenSyncTimesChangeEachSecond(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1270", "third copies trail on a disk with spare throughput")
+	for seed := range uint64(20) { // About one in ten shows it.
+		checkCopiesOnDriftingDisks(t, seed)
+	}
+}
+
+func checkCopiesOnDriftingDisks(t *testing.T, seed uint64) {
+	c := startCluster(t, seed+1, 3, 1, 1, func(byte, byte) time.Duration { return 4 * time.Millisecond })
+	c.establishStreams(c.Nodes[0], 5)
+	for index, node := range c.Nodes {
+		node.Disk.DrawSyncTime = func() time.Duration { // It is log-uniform from 5 to 300 ms, within a fifth.
+			exponent := rand.New(rand.NewPCG(10*seed+uint64(index), uint64(c.Now()/time.Second)*0x9e3779b97f4a7c15)).Float64()
+			return time.Duration(float64(5*time.Millisecond) * math.Pow(60, exponent) * (0.8 + 0.4*c.Random.Float64()))
+		}
+	}
+	c.RunFor(90 * time.Second)
+	require.Less(t, c.getMeanCopyLag(), 20*time.Second, "third copies trail on a disk with spare throughput")
 }
 
 func TestKnownIssueThirdCopiesTrailWhenAllDisksAreSlowInPhases(t *testing.T) {

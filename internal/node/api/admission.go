@@ -35,13 +35,18 @@ func getConnection(r *http.Request) net.Conn {
 // which fill the node: such a request continues on an idle connection. A read counts for tenant.
 func activateConnection(r *http.Request, action auth.Action, tenant string) error {
 	if action == auth.ActionRead {
-		return connlimit.ActivateReader(getConnection(r), tenant)
+		return connlimit.ActivateReader(getConnection(r), connlimit.Reader{Tenant: tenant, CanPreempt: true})
 	}
 	err := connlimit.Activate(getConnection(r), connlimit.PriorityHigh)
 	if action == auth.ActionAdmin || action == auth.ActionKeys {
 		return nil
 	}
 	return err
+}
+
+// activateFileConnection replaces no reader: a file's URL does not show its root token, which may be that reader's.
+func activateFileConnection(r *http.Request, stream string) error {
+	return connlimit.ActivateReader(getConnection(r), connlimit.Reader{Tenant: stream})
 }
 
 func handleConnectionState(conn net.Conn, state http.ConnState) {

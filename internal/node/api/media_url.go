@@ -83,7 +83,7 @@ func (s *Server) authorizeMediaFile(r *http.Request, stream, scope string) (medi
 			return access, err
 		}
 		access.validity = expiresAt.Sub(now)
-		return access, activateConnection(r, auth.ActionRead, stream)
+		return access, activateFileConnection(r, stream)
 	}
 	keyID, err := s.Keyring.VerifyViewer(stream, query, now)
 	if err != nil {
@@ -95,7 +95,7 @@ func (s *Server) authorizeMediaFile(r *http.Request, stream, scope string) (medi
 	}
 	expiresAt := hls.Phase(phase).ComputeExpiry(now)
 	access.validity, access.sharedQuery = expiresAt.Sub(now), s.Keyring.SignSegmentPath(keyID, path, expiresAt)
-	return access, activateConnection(r, auth.ActionRead, stream)
+	return access, activateFileConnection(r, stream)
 }
 
 // needsRedirect is false with an Authorization header, because no CDN caches the reply to that.

@@ -167,7 +167,7 @@ func (s *Service) admitReader(ctx context.Context, request media.Request, claims
 	if err == nil {
 		_ = tcpsocket.LimitUnsentBytes(socket, maxUnsentBytes) // Only Linux has the option.
 	}
-	return ctx, func() {}, connlimit.ActivateReader(request.Conn, claims.GetRootID())
+	return ctx, func() {}, connlimit.ActivateReader(request.Conn, connlimit.Reader{Tenant: claims.GetRootID(), CanPreempt: true})
 }
 
 // subscribe refuses an ended broadcast, whose last seconds a mixer that reconnects would otherwise loop.

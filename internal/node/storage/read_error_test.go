@@ -18,6 +18,7 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
@@ -199,6 +200,20 @@ func TestUnreadableChunksAreNeitherAbsentNorForgotten(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownIssueBadBlockMakesTheEndOfALaterSegmentUncertain(t *testing.T) {
+	knownissue.ExpectFailure(t, "K1525", "may continue at offset")
+	synctest.Test(t, func(t *testing.T) {
+		files := newFaultFS()
+		require.NoError(t, <-openErasureStore(t, files).startAppend(newKey("ended"), generateChunks(1, 0, 5, 5000)))
+		files = files.cloneAfterCrash(0, 0)
+		files.injectFault("read", chunkFileSuffix, func() error { return syscall.EIO })
+		store := openErasureStore(t, files)
+		require.NoError(t, <-store.startAppend(newKey("live"), generateChunks(1, 0, 5, 5000)))
+		_, err := store.tryFindEnd(newKey("live"))
+		require.NoError(t, err)
+	})
 }
 
 // K1411: release 0.4 rebuilds its index if the marker exists, whatever its length.

@@ -67,15 +67,23 @@ type connection struct {
 
 // Activate marks conn as active until Deactivate or Close, or fails with protocol.CodeOverloaded.
 // It does nothing unless conn is an idle connection from WrapListener.
-func Activate(conn net.Conn, priority Priority) error { return activateConnection(conn, priority, "") }
-
-// ActivateReader is Activate with PriorityLow. At the limit it closes the newest reader of the tenant that has most,
-// if that has at least two more than tenant.
-func ActivateReader(conn net.Conn, tenant string) error {
-	return activateConnection(conn, PriorityLow, tenant)
+func Activate(conn net.Conn, priority Priority) error {
+	return activateConnection(conn, priority, Reader{})
 }
 
-func activateConnection(conn net.Conn, priority Priority, tenant string) error {
+// Reader says for whom a reader's connection counts.
+type Reader struct {
+	Tenant string
+	// CanPreempt lets it close, at the limit, the newest reader of the tenant that has most, if that has at least two more than Tenant.
+	CanPreempt bool
+}
+
+// ActivateReader is Activate with PriorityLow.
+func ActivateReader(conn net.Conn, reader Reader) error {
+	return activateConnection(conn, PriorityLow, reader)
+}
+
+func activateConnection(conn net.Conn, priority Priority, reader Reader) error {
 	c, found := findLayer[*connection](conn)
 	if !found {
 		return nil
@@ -85,7 +93,7 @@ func activateConnection(conn net.Conn, priority Priority, tenant string) error {
 	if c.state != stateIdle {
 		return nil
 	}
-	untrack, err := c.limiter.addActive(c.Conn, priority, tenant)
+	untrack, err := c.limiter.addActive(c.Conn, priority, reader)
 	if err != nil {
 		return err
 	}

@@ -131,8 +131,8 @@ func (l *Limiter) trackIdle(idle *idleList, conn io.Closer) (untrack func()) {
 	}
 }
 
-// addActive counts socket, for tenant if priority is PriorityLow, until untrack is called.
-func (l *Limiter) addActive(socket io.Closer, priority Priority, tenant string) (untrack func(), err error) {
+// addActive counts socket, for owner if priority is PriorityLow, until untrack is called.
+func (l *Limiter) addActive(socket io.Closer, priority Priority, owner Reader) (untrack func(), err error) {
 	var preempted *activeReader
 	defer func() {
 		if preempted != nil {
@@ -147,8 +147,8 @@ func (l *Limiter) addActive(socket io.Closer, priority Priority, tenant string) 
 	}
 	if l.activeCount >= limit {
 		l.drops.WithLabelValues(reasonMaxConnections).Inc()
-		if priority == PriorityLow {
-			preempted = l.readers.findPreemptibleReader(tenant)
+		if owner.CanPreempt {
+			preempted = l.readers.findPreemptibleReader(owner.Tenant)
 		}
 		if preempted == nil {
 			return nil, protocol.Errorf(protocol.CodeOverloaded, "the node has %d active connections; max_connections and its descriptor limit allow %d for this request", l.activeCount, limit)
@@ -160,7 +160,7 @@ func (l *Limiter) addActive(socket io.Closer, priority Priority, tenant string) 
 	if priority != PriorityLow {
 		return l.removeActive, nil
 	}
-	reader := l.readers.addReader(tenant, socket)
+	reader := l.readers.addReader(owner.Tenant, socket)
 	return func() { l.removeReader(reader) }, nil
 }
 

@@ -72,16 +72,16 @@ func TestReaderReplacesOneOfTheTenantThatHasMost(t *testing.T) {
 	listener := openListener(t, limiter, nil)
 	var conns []net.Conn
 	var admissions, openStates []bool
-	for _, tenant := range "aaaaaaabbbbc" {
+	for _, tenant := range "aaaaaaabbbbcd" {
 		_, conn := openConnection(t, listener)
-		conns, admissions = append(conns, conn), append(admissions, ActivateReader(conn, string(tenant)) == nil)
+		conns, admissions = append(conns, conn), append(admissions, ActivateReader(conn, Reader{Tenant: string(tenant), CanPreempt: tenant != 'd'}) == nil)
 	}
 	for _, conn := range conns {
 		openStates = append(openStates, isOpen(conn))
 		conn.Close()
 	}
-	require.Equal(t, []bool{true, true, true, true, true, true, false, true, true, true, false, true}, admissions)
-	require.Equal(t, []bool{true, true, false, false, false, false, true, true, true, true, true, true}, openStates)
+	require.Equal(t, []bool{true, true, true, true, true, true, false, true, true, true, false, true, false}, admissions)
+	require.Equal(t, []bool{true, true, false, false, false, false, true, true, true, true, true, true, true}, openStates)
 	require.Zero(t, limiter.activeCount+len(limiter.readers.tenants)+len(limiter.readers.ranks))
 }
 

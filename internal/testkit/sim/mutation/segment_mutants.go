@@ -74,6 +74,11 @@ var segmentMutants = []Mutant{
 		Replacement: "open == nil",
 	},
 	{
+		Name: "S4 an unreadable end decides nothing", File: "core/segment/recovery.go", Test: "core/segment.TestUnreadableEndsNeverDecideARecovery",
+		Original:    "reply.HasUnreadableEnd && !r.hasReadableHolder(): // S4",
+		Replacement: "false: // S4",
+	},
+	{
 		Name: "S4 N-W+1 authoritative replies", File: "core/segment/recovery.go", Test: "testkit/sim.TestReplicaThatLostDataCannotTruncateTheLog",
 		Original:    "replicaCount-record.WriteQuorum+1",
 		Replacement: "replicaCount-record.WriteQuorum",
