@@ -156,10 +156,14 @@ func (n *Node) reloadConditions() error {
 
 // WaitUntilReady waits until /readyz succeeds. It fails if the node exits or ctx ends.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
+	var lastErr error
 	for {
 		_, err := sendRequest(ctx, n.cluster.HTTPClient, http.MethodGet, n.URL+"/readyz", n.cluster.Token)
 		if err == nil {
 			return nil
+		}
+		if ctx.Err() == nil || lastErr == nil { // A request that ctx has cut short does not tell the reason.
+			lastErr = err
 		}
 		if n.GetPID() == 0 {
 			return fmt.Errorf("node %s exited before it was ready; its log ends with:\n%s", n.ID, n.ReadLogTail())
@@ -167,7 +171,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 		select {
 		case <-time.After(readinessPollInterval):
 		case <-ctx.Done():
-			return fmt.Errorf("wait until node %s is ready: %w: %w", n.ID, context.Cause(ctx), err)
+			return fmt.Errorf("wait until node %s is ready: %w: %w", n.ID, context.Cause(ctx), lastErr)
 		}
 	}
 }
