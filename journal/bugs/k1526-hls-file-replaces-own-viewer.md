@@ -8,4 +8,4 @@
 
 **Test.** The last tenant of `TestReaderReplacesOneOfTheTenantThatHasMost`.
 
-**Cost.** While one token holds every reader connection, other tokens get their playlists, but not their files.
+**Cost.** While one token holds every reader connection, other tokens get their playlists, but not their files. That stays open: the cure is a URL that names its root token.

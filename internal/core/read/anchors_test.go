@@ -139,8 +139,10 @@ func TestSessionThatLostItsAnchorIsNotDatedBeforeThePreviousOne(t *testing.T) {
 	r.recordFor(3*time.Second, 10)
 	r.publisher.endStream()
 	require.InDelta(t, r.chunks[untimedCount].recordedAt.UnixMilli(), r.readTimes()[untimedCount], 1)
-	for index, chunk := range r.chunks[:r.sessionIndex-1] {
-		require.InDelta(t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1)
+	for index, chunk := range r.chunks {
+		if index < r.sessionIndex-1 || index > r.sessionIndex+5 { // The time of the chunk without an anchor is an estimate.
+			require.InDelta(t, index, int(r.findEnd(chunk.recordedAt, false).Offset/chunkBytes), 1)
+		}
 	}
 }
 
