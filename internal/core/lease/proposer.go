@@ -9,7 +9,8 @@ import (
 // Prepare implements Client. The first majority of replies decides it: a retry with a higher epoch
 // is faster than a wait for an acceptor that may be dead.
 func (s *Service) Prepare(stream string, epoch protocol.Epoch, claim Claim, done func(Vote)) {
-	s.startPrepare(newRecordID(stream), prepareRequest{Epoch: epoch, Claim: claim}, func(replies *tally) {
+	id := newRecordID(stream)
+	s.prepareRounds[id] = s.startPrepare(id, prepareRequest{Epoch: epoch, Claim: claim}, func(replies *tally) {
 		result := replies.summarize()
 		vote := Vote{Outcome: replies.getOutcome(), Record: s.decodeRecord(result.highest.Value), Promised: result.promised}
 		if vote.Outcome == Preempted && claim.IsRefusedBy(vote.Record) { // L4: only the highest record refuses.
@@ -70,12 +71,14 @@ func (t *tally) getOutcome() Outcome {
 	}
 }
 
-func (s *Service) startPrepare(id registerID, template prepareRequest, done func(*tally)) {
-	s.startRound(&round{register: id, renewsPrecedence: template.Claim.HasPrecedence && !template.Claim.IsTentative, done: done, newRequest: func(header roundHeader) env.Message {
+func (s *Service) startPrepare(id registerID, template prepareRequest, done func(*tally)) *round {
+	r := &round{register: id, renewsPrecedence: template.Claim.HasPrecedence && !template.Claim.IsTentative, done: done, newRequest: func(header roundHeader) env.Message {
 		request := template
 		request.roundHeader = header
 		return &request
-	}})
+	}}
+	s.startRound(r)
+	return r
 }
 
 // startAccept waits briefly for stragglers, so that a higher promise at a minority of the

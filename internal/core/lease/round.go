@@ -14,7 +14,7 @@ import (
 const (
 	// RoundTimeout limits one round of requests to a group.
 	RoundTimeout = time.Second
-	// slowRoundTimeout replaces it while a majority is reachable and only their disks or their handover are slow. A new
+	// slowRoundTimeout replaces it while a majority is reachable and only their queues, disks or handover are slow. A new
 	// round would wait for another sync, and so never finish either.
 	slowRoundTimeout = 8 * time.Second
 	// syncNoticeLifetime allows for one lost retransmission.
@@ -42,13 +42,13 @@ type round struct {
 	observe func(*tally)
 
 	// All times are running times.
-	id                uint64
-	tally             tally
-	deadline          time.Duration
-	timer             env.Timer
-	slowDeadline      time.Duration
-	isRetransmitted   bool
-	startedAt, sentAt time.Duration
+	id              uint64
+	tally           tally
+	deadline        time.Duration
+	timer           env.Timer
+	slowDeadline    time.Duration
+	isRetransmitted bool
+	startedAt       time.Duration
 	// stragglerDeadline replaces a later deadline while the tally has a majority, and is 0 otherwise.
 	stragglerDeadline time.Duration
 }
@@ -79,14 +79,14 @@ func (s *Service) openRound(r *round) {
 	if r.tally.Members == nil { // A scan has a shard and no register.
 		r.tally.group = s.getGroup(s.chosenMap.GetShardIndex(r.register.getStream()))
 	}
-	s.rounds[r.id], r.sentAt = r, s.env.GetRunningTime()
+	s.rounds[r.id] = r
 }
 
 func (s *Service) closeRound(r *round) {
 	r.timer.Stop()
 	delete(s.rounds, r.id)
-	if s.slowRounds[r.register] == r {
-		delete(s.slowRounds, r.register)
+	if s.prepareRounds[r.register] == r {
+		delete(s.prepareRounds, r.register)
 	}
 }
 
@@ -102,8 +102,7 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 	request := r.newRequest(roundHeader{RoundID: r.id, Group: r.tally.getID(), Register: r.register, IsRetransmission: r.isRetransmitted})
 	for index, node := range r.tally.Members {
 		if isRecipient(index) {
-			s.requestCount++
-			r.tally.transmissions[index] = transmission{s.requestCount, r.tally.transmissions[index].sequence != 0}
+			r.tally.transmissions[index] = transmission{r.tally.transmissions[index].count + 1, s.env.GetRunningTime()}
 			s.env.Router.Send(node, request)
 		}
 	}
@@ -111,11 +110,9 @@ func (s *Service) sendRequest(r *round, isRecipient func(memberIndex int) bool) 
 
 func (s *Service) scheduleRetransmission(r *round) {
 	r.timer = s.env.AfterFunc(min(retransmitInterval, r.getDeadline()-s.env.GetRunningTime()), func() {
-		now, margin := s.env.GetRunningTime(), s.env.ReplyMargin
-		mayBeQueued := now < r.startedAt+RoundTimeout+2*margin // One margin is for a retransmission.
-		if now >= r.deadline && now < r.slowDeadline && (mayBeQueued || r.tally.isAwaitingSyncs(now-2*margin)) {
+		now := s.env.GetRunningTime()
+		if now >= r.deadline && s.canReachMajority(r, r.startedAt+RoundTimeout) {
 			r.deadline = now + retransmitInterval
-			s.slowRounds[r.register] = r
 		}
 		if now >= r.getDeadline() {
 			s.finishRound(r)
@@ -136,7 +133,9 @@ func (s *Service) handleRoundReply(from env.Sender, reply *roundReply) {
 	if isIgnored {
 		return
 	}
-	s.recordProgress(from.Node, r.tally.transmissions[index])
+	if answered := r.tally.transmissions[index]; answered.count == 1 && r.observe == nil { // Otherwise it may answer any copy.
+		s.env.RecordReply(from.Node, answered.sentAt)
+	}
 	r.tally.replies[index] = reply
 	r.tally.known.merge(reply.Incarnations)
 	for index, counted := range r.tally.replies {
@@ -160,14 +159,28 @@ func (s *Service) handleSyncNotice(from env.Sender, notice *syncNotice) {
 	if r := s.rounds[notice.RoundID]; r != nil {
 		if index := slices.Index(r.tally.Members, from.Node); index >= 0 {
 			r.tally.syncingUntil[index] = s.env.GetRunningTime() + syncNoticeLifetime
+			s.env.RecordReply(from.Node, r.tally.transmissions[index].sentAt) // The other rounds may then ask for a notice.
 		}
 	}
 }
 
-// IsAwaitingSyncs reports whether a round on the record of stream has outlasted RoundTimeout
-// because the disks or the handover of a reachable majority are slow.
-func (s *Service) IsAwaitingSyncs(stream string) bool {
-	return s.slowRounds[newRecordID(stream)] != nil
+// canReachMajority reports whether r lacks a majority only because of members whose replies, which were due at the
+// running time dueAt, wait for a queue, a disk or a handover.
+func (s *Service) canReachMajority(r *round, dueAt time.Duration) bool {
+	count := 0
+	for index, node := range r.tally.Members {
+		if !r.tally.isAwaited(index) || !s.env.IsReplyOverdue(node, max(dueAt, r.tally.syncingUntil[index])) {
+			count++
+		}
+	}
+	return count >= r.tally.CountMajority() && !r.tally.hasMajority() && s.env.GetRunningTime() < r.slowDeadline
+}
+
+// CanCompletePrepare reports whether a Prepare on stream is open, and can still reach a majority although
+// its replies were due at the running time dueAt.
+func (s *Service) CanCompletePrepare(stream string, dueAt time.Duration) bool {
+	r := s.prepareRounds[newRecordID(stream)]
+	return r != nil && s.canReachMajority(r, dueAt)
 }
 
 func (s *Service) evaluateRound(r *round) {

@@ -59,11 +59,9 @@ type Service struct {
 	nextNoticeAt map[topology.NodeID]time.Duration
 
 	// rounds is bounded by the callers: each round but a watch ends within about slowRoundTimeout.
-	rounds       map[uint64]*round
-	requestCount uint64
-	progress     map[topology.NodeID]queueProgress
-	// slowRounds has, for a register, the latest round that was extended for slow disks.
-	slowRounds map[registerID]*round
+	rounds map[uint64]*round
+	// prepareRounds has the latest open round of Prepare on each record.
+	prepareRounds map[registerID]*round
 	// updates has the running update of a register, followed by the queued ones.
 	updates map[registerID][]*registerUpdate
 
@@ -113,8 +111,7 @@ func NewService(environment *env.Env, store env.RegisterStore) (*Service, error)
 		nextNoticeAt:  map[topology.NodeID]time.Duration{},
 		bulkCopies:    map[int]*fetch{},
 		rounds:        map[uint64]*round{},
-		progress:      map[topology.NodeID]queueProgress{},
-		slowRounds:    map[registerID]*round{},
+		prepareRounds: map[registerID]*round{},
 		updates:       map[registerID][]*registerUpdate{},
 		shards:        make([]localShard, environment.Topology.Map().ShardCount),
 		subscriptions: map[registerID][]subscription{},

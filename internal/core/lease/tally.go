@@ -14,19 +14,8 @@ type tally struct {
 	transmissions [topology.MaxGroupSize]transmission
 	// known merges the crash vectors of all replies, discarded ones included.
 	known incarnations
-	// syncingUntil is when each member's latest syncNotice, or the progress of its queue, expires.
+	// syncingUntil is when each member's latest syncNotice expires.
 	syncingUntil [topology.MaxGroupSize]time.Duration
-}
-
-// isAwaitingSyncs reports whether the members that are syncing would complete a majority.
-func (t *tally) isAwaitingSyncs(now time.Duration) bool {
-	count := 0
-	for index := range t.Members {
-		if !t.isAwaited(index) || now < t.syncingUntil[index] {
-			count++
-		}
-	}
-	return !t.hasMajority() && count >= t.CountMajority()
 }
 
 func (t *tally) isAwaited(memberIndex int) bool { return t.replies[memberIndex] == nil }
