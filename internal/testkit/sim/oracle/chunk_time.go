@@ -35,8 +35,8 @@ func (s *Stream) checkTime(header protocol.ChunkHeader) {
 	if count := len(s.committed); count > 0 {
 		previous = s.committed[count-1].ChunkHeader
 	}
-	followsDeletion := func(chosen *record.Record) bool { return chosen.Deleted && chosen.SealedEnd >= previous.End() }
-	if header.Time < previous.Time && !s.hasChosenRecord(followsDeletion) {
+	followsDeletion := func(deletion *record.Record) bool { return deletion.SealedEnd >= previous.End() }
+	if header.Time < previous.Time && !s.hasEffectiveDeletion(followsDeletion) {
 		s.failf(ChunkTimes, "the time falls from %d to %d at offset %d", previous.Time, header.Time, header.Offset)
 	}
 	arrivedAt, isObserved := s.arrivals[getChunkID(header)]

@@ -64,11 +64,14 @@ func (s *Stream) listRemainders() (logs []liveLog) {
 	return logs
 }
 
-// isDeleted also counts a deletion that no majority accepted, but on which a chosen record builds.
 func (l liveLog) isDeleted() bool {
-	return slices.ContainsFunc(l.stream.records.proposals, func(deletion *proposal[*record.Record]) bool {
-		epoch := deletion.ballot.Epoch
-		buildsOnDeletion := func(chosen *record.Record) bool { return chosen.DeletionEpoch == epoch }
-		return deletion.value.Deleted && epoch > l.epoch && (deletion.isChosen || l.stream.hasChosenRecord(buildsOnDeletion))
+	return l.stream.hasEffectiveDeletion(func(deletion *record.Record) bool { return deletion.Revision.Epoch > l.epoch })
+}
+
+// hasEffectiveDeletion also counts a deletion that no majority accepted, but on which a chosen record builds.
+func (s *Stream) hasEffectiveDeletion(matches func(deletion *record.Record) bool) bool {
+	return slices.ContainsFunc(s.records.proposals, func(deletion *proposal[*record.Record]) bool {
+		buildsOnDeletion := func(chosen *record.Record) bool { return chosen.DeletionEpoch == deletion.ballot.Epoch }
+		return deletion.value.Deleted && matches(deletion.value) && (deletion.isChosen || s.hasChosenRecord(buildsOnDeletion))
 	})
 }
