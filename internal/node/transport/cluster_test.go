@@ -127,6 +127,7 @@ func (c *testCluster) newNode(id topology.NodeID, options ...func(*Config)) *tes
 		Listener:   listenOnLoopback(c),
 		TLS:        c.newTLSConfig(c.authority, id),
 		Run:        func(event func()) { node.eventCount.Add(1); node.loop.Run(event) },
+		Submit:     func(byteCount int, event func()) { node.eventCount.Add(1); node.loop.Submit(byteCount, event) },
 		Defer:      node.loop.Defer,
 		Logger:     slog.New(slog.DiscardHandler),
 		Registerer: node.registry,

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/peers"
@@ -21,9 +22,8 @@ const (
 // Estimator dates events without a round trip. It extrapolates Bounds, so no deletion may depend on it.
 type Estimator struct {
 	service *Service
-	// reference is the time at readAt. It is the zero value until a clock of another site supports one, and never again.
-	reference time.Time
-	readAt    time.Duration
+	// reference is the time at which the monotonic clock read 0. It is nil until a clock of another site supports one, and never again.
+	reference atomic.Pointer[time.Time]
 	// isConfirmed is false while reference is only this node's clock, close to one other. Peers do not get that.
 	isConfirmed bool
 	// conflict describes the last comparison with another site's clock that failed, or is nil.
@@ -59,7 +59,7 @@ func (e *Estimator) WatchStatus(observer func(err error, isContradicted bool)) {
 
 func (e *Estimator) reportStatus() {
 	switch {
-	case !e.reference.IsZero():
+	case e.reference.Load() != nil:
 		e.observer(nil, false)
 	case e.conflict != nil:
 		e.observer(e.conflict, true)
@@ -123,7 +123,7 @@ func (e *Estimator) readReference(done func(isConfirmed bool)) {
 func (e *Estimator) compareClock(other reading, tolerance time.Duration) {
 	own := e.service.env.WallTime()
 	switch {
-	case !e.reference.IsZero():
+	case e.reference.Load() != nil:
 	case own.Sub(other.time).Abs() <= tolerance:
 		e.setReference(own, false)
 	default:
@@ -134,7 +134,8 @@ func (e *Estimator) compareClock(other reading, tolerance time.Duration) {
 }
 
 func (e *Estimator) setReference(reference time.Time, isConfirmed bool) {
-	e.reference, e.readAt, e.isConfirmed = reference, e.service.env.Now(), isConfirmed
+	e.reference.Store(new(reference.Add(-e.service.env.Now())))
+	e.isConfirmed = isConfirmed
 	e.reportStatus()
 }
 
@@ -143,9 +144,14 @@ func (b Bounds) clampTime(at time.Time) time.Time {
 }
 
 // GetTime returns this node's wall clock, unless the clocks of other sites contradict it.
+// A real node may call it outside events, so that the checks of tokens do not wait for them.
 func (e *Estimator) GetTime() time.Time {
-	local, estimate := e.service.env.WallTime(), e.reference.Add(e.service.env.Now()-e.readAt)
-	if e.reference.IsZero() || local.Sub(estimate).Abs() <= maxSkew {
+	local, reference := e.service.env.WallTime(), e.reference.Load()
+	if reference == nil {
+		return local
+	}
+	estimate := reference.Add(e.service.env.Now())
+	if local.Sub(estimate).Abs() <= maxSkew {
 		return local
 	}
 	return estimate
