@@ -119,14 +119,14 @@ func (p *Publisher) startSession(opened *socket, watchedOwner topology.NodeID) {
 	sendHello := func() {
 		p.attempt++
 		hello.State, hello.Attempt, hello.AckedOffset, p.sentCount = p.state, p.attempt, p.Media.getOffset(p.ackedCount), p.ackedCount
-		current.sendUp(frameBytes, func() { current.start(hello) })
+		current.sendRequest(func() { current.start(hello) })
 		p.sendChunks()
 	}
 	if p.state.Session != 0 {
 		sendHello()
 		return
 	}
-	current.sendUp(frameBytes, func() {
+	current.sendRequest(func() {
 		current.engine.Ingest.CreateSessionFor(hello, func(state ingest.ResumeState, _ record.Record, err error) {
 			if redirect, isRedirect := errors.AsType[*ingest.RedirectError](err); isRedirect {
 				current.sendFrame(func() { p.followRedirect(redirect.Target.ID) })

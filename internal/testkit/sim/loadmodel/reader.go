@@ -69,7 +69,7 @@ func (r *Reader) startRead(opened *socket) {
 	}
 	r.current, r.standby, r.target, r.standbyNode, r.detector = opened, nil, nil, "", handoff.NewDetector(now, 2*opened.latency)
 	from := p.Media.getOffset(r.nextIndex)
-	opened.sendUp(frameBytes, func() { (&readHandler{reader: r, socket: opened, offset: from}).start() })
+	opened.sendRequest(func() { (&readHandler{reader: r, socket: opened, offset: from}).start() })
 }
 
 func (r *Reader) handleChunk() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/eventqueue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
@@ -49,7 +50,16 @@ func (c *Cluster) dial(home, node *world.Node, onOpen func(*socket)) *socket {
 
 // sendUp runs handle on the node.
 func (s *socket) sendUp(byteCount int, handle func()) {
-	s.up.Send(byteCount, func() {
+	s.sendUpWithPriority(eventqueue.PriorityInProgress, byteCount, handle)
+}
+
+// sendRequest runs handle, which starts an operation, on the node.
+func (s *socket) sendRequest(handle func()) {
+	s.sendUpWithPriority(eventqueue.PriorityNew, frameBytes, handle)
+}
+
+func (s *socket) sendUpWithPriority(priority eventqueue.Priority, byteCount int, handle func()) {
+	s.up.SendWithPriority(priority, byteCount, func() {
 		if s.engine.Env == s.node.Env {
 			handle()
 		}

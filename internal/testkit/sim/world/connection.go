@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/eventqueue"
 )
 
 const (
@@ -54,13 +55,15 @@ type Connection struct {
 	nextPacketAt time.Duration
 
 	sendBatcher, receiveBatcher batcher
-	reader                      goroutine
+	// reader is nil for the control lane, whose messages never wait in the socket.
+	reader *goroutine
 }
 
 type message struct {
 	// end is the value of sentBytes once the message is sent.
 	end, byteCount int
 	deliver        func()
+	priority       eventqueue.Priority
 }
 
 type burst struct {
@@ -74,7 +77,7 @@ type burst struct {
 // NewConnection returns a connection whose handshake is complete.
 func (w *World) NewConnection(from, to *Node, latency time.Duration, socketCount int) *Connection {
 	window := float64(socketCount * initialWindowBytes)
-	return &Connection{world: w, from: from, to: to, latency: latency, minWindow: window / 2, window: window, lossAt: -lossMemory, usedAt: w.now}
+	return &Connection{world: w, from: from, to: to, latency: latency, minWindow: window / 2, window: window, lossAt: -lossMemory, usedAt: w.now, reader: &goroutine{}}
 }
 
 func (n *Node) chargeHandshakes(count int) {
@@ -137,32 +140,37 @@ func (l *link) sendOnConnection(packet Packet) bool {
 	switch latency := w.Network.getLatency(l); {
 	case lane == env.LaneControl && c == nil:
 		c = w.NewConnection(l.from, l.to, latency, 1)
-		c.batchInterval = controlBatchInterval
+		c.batchInterval, c.reader = controlBatchInterval, nil
 	case lane != env.LaneControl && (c == nil || !c.isOpen()):
 		c = w.NewConnection(l.from, l.to, latency, laneSocketCount)
 		if media := l.connections[env.LaneMedia]; lane == env.LaneRead && (media == nil || !media.isOpen()) {
 			c.window = initialWindowBytes // The other sockets are dialed only behind a backlog.
 		}
-		c.batchInterval, c.sendableAt = mediaBatchInterval, w.now+4*latency
+		c.batchInterval, c.sendableAt, c.reader.maxTurnCost = mediaBatchInterval, w.now+4*latency, batchTurnCost
 		l.from.CPU.charge(laneSocketCount * handshakeCost)
 		l.to.chargeHandshakes(laneSocketCount)
 	case c.queuedBytes-c.sentBytes+byteCount > lane.GetMaxQueuedBytes():
 		l.from.metrics.Add(&droppedMessages, 1)
 		return false
 	}
-	l.connections[lane], c.reader.maxTurnCost = c, batchTurnCost
+	l.connections[lane] = c
 	c.Send(byteCount, func() { w.Network.deliverPacket(l.to, packet) })
 	return true
 }
 
 // Send runs deliver once byteCount bytes have arrived: as an event of the receiving node, if there is one.
 func (c *Connection) Send(byteCount int, deliver func()) {
+	c.SendWithPriority(eventqueue.PriorityInProgress, byteCount, deliver)
+}
+
+// SendWithPriority is like Send. Later messages do not overtake this one.
+func (c *Connection) SendWithPriority(priority eventqueue.Priority, byteCount int, deliver func()) {
 	c.usedAt = c.world.now
 	if c.from != nil {
 		c.from.CPU.charge(c.sendBatcher.getCost(c.world.now, c.batchInterval, networkByteCost, byteCount))
 	}
 	c.queuedBytes += byteCount
-	c.unsent = append(c.unsent, message{c.queuedBytes, byteCount, deliver})
+	c.unsent = append(c.unsent, message{c.queuedBytes, byteCount, deliver, priority})
 	c.sendBursts()
 }
 
@@ -264,7 +272,7 @@ func (c *Connection) deliverMessages(messages []message) {
 			next.deliver()
 		} else if c.to.IsRunning() {
 			cost := c.receiveBatcher.getCost(c.world.now, c.batchInterval, networkByteCost, next.byteCount)
-			c.to.CPU.submitJob(&c.reader, job{cost, &event{action: next.deliver, boot: c.to.boot}})
+			c.to.CPU.submitJob(c.reader, job{cost, &event{action: next.deliver, boot: c.to.boot}, next.priority})
 		}
 	}
 }
