@@ -39,7 +39,7 @@ func (n *node) startAPI() error {
 	n.addCleanup(n.publisher.Close)
 	n.startTask(n.followMemberState)
 	reader := logreader.New(n.loop, n.engine.Reads)
-	n.credentials.keyring.GetTime = reader.GetTime
+	n.credentials.keyring.GetTime = n.getClusterTime
 	outputs := playout.New(reader, n.credentials.keyring, n.logger, n.registry)
 	n.addCleanup(outputs.Wait)
 	playlists := hls.NewService(reader)

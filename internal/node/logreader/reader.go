@@ -112,8 +112,12 @@ func (r *Reader) ReadRange(ctx context.Context, stream string, from, end protoco
 	}
 }
 
-// GetTime returns the time of the cluster, which corrects a wrong clock of this node. It runs no event.
-func (r *Reader) GetTime() time.Time { return r.service.GetTime() }
+// GetTime returns the time of the cluster, which corrects a wrong clock of this node.
+func (r *Reader) GetTime() time.Time {
+	now := time.Now() // A stopped loop runs nothing.
+	r.loop.Run(func() { now = r.service.GetTime() })
+	return now
+}
 
 // ResolveSnapshot returns a state of the stream that includes everything acked before the call.
 func (r *Reader) ResolveSnapshot(ctx context.Context, stream string) (read.Snapshot, error) {

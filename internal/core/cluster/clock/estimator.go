@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/peers"
@@ -22,8 +21,8 @@ const (
 // Estimator dates events without a round trip. It extrapolates Bounds, so no deletion may depend on it.
 type Estimator struct {
 	service *Service
-	// reference is the time at which the monotonic clock read 0. It is nil until a clock of another site supports one, and never again.
-	reference atomic.Pointer[time.Time]
+	// reference is the zero value until a clock of another site supports one, and never again.
+	reference Reference
 	// isConfirmed is false while reference is only this node's clock, close to one other. Peers do not get that.
 	isConfirmed bool
 	// conflict describes the last comparison with another site's clock that failed, or is nil.
@@ -50,7 +49,7 @@ func NewEstimator(service *Service) *Estimator {
 	return e
 }
 
-// WatchStatus registers the only observer, and calls it at once. err is a retryable *protocol.Error until GetTime may date chunks
+// WatchStatus registers the only observer, and calls it at once and with each new Reference. err is a retryable *protocol.Error until GetTime may date chunks
 // and expire credentials, and nil from then on. isContradicted tells two clocks that differ from the lack of a second one.
 func (e *Estimator) WatchStatus(observer func(err error, isContradicted bool)) {
 	e.observer = observer
@@ -59,7 +58,7 @@ func (e *Estimator) WatchStatus(observer func(err error, isContradicted bool)) {
 
 func (e *Estimator) reportStatus() {
 	switch {
-	case e.reference.Load() != nil:
+	case !e.reference.origin.IsZero():
 		e.observer(nil, false)
 	case e.conflict != nil:
 		e.observer(e.conflict, true)
@@ -123,7 +122,7 @@ func (e *Estimator) readReference(done func(isConfirmed bool)) {
 func (e *Estimator) compareClock(other reading, tolerance time.Duration) {
 	own := e.service.env.WallTime()
 	switch {
-	case e.reference.Load() != nil:
+	case !e.reference.origin.IsZero():
 	case own.Sub(other.time).Abs() <= tolerance:
 		e.setReference(own, false)
 	default:
@@ -134,8 +133,7 @@ func (e *Estimator) compareClock(other reading, tolerance time.Duration) {
 }
 
 func (e *Estimator) setReference(reference time.Time, isConfirmed bool) {
-	e.reference.Store(new(reference.Add(-e.service.env.Now())))
-	e.isConfirmed = isConfirmed
+	e.reference.origin, e.isConfirmed = reference.Add(-e.service.env.Now()), isConfirmed
 	e.reportStatus()
 }
 
@@ -144,14 +142,21 @@ func (b Bounds) clampTime(at time.Time) time.Time {
 }
 
 // GetTime returns this node's wall clock, unless the clocks of other sites contradict it.
-// A real node may call it outside events, so that the checks of tokens do not wait for them.
-func (e *Estimator) GetTime() time.Time {
-	local, reference := e.service.env.WallTime(), e.reference.Load()
-	if reference == nil {
-		return local
-	}
-	estimate := reference.Add(e.service.env.Now())
-	if local.Sub(estimate).Abs() <= maxSkew {
+func (e *Estimator) GetTime() time.Time { return e.reference.GetTime(e.service.env) }
+
+// GetReference returns the state on which GetTime depends.
+func (e *Estimator) GetReference() Reference { return e.reference }
+
+// Reference lets a node compute Estimator.GetTime outside events.
+type Reference struct {
+	// origin is the time at which the monotonic clock read 0, or the zero value.
+	origin time.Time
+}
+
+// GetTime is Estimator.GetTime for the clocks of scheduler.
+func (r Reference) GetTime(scheduler env.Scheduler) time.Time {
+	local, estimate := scheduler.WallTime(), r.origin.Add(scheduler.Now())
+	if r.origin.IsZero() || local.Sub(estimate).Abs() <= maxSkew {
 		return local
 	}
 	return estimate
