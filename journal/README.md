@@ -53,6 +53,7 @@ and [where a storm's time goes](storm-time.md).
 ## CPU, memory and disk
 
 - [CPU per stream](cpu.md)
+- [A queue in place of the loop's mutex](event-queue.md)
 - [One tick for reads, flushes and writes](ticks.md)
 - [Pooled payloads](payload-buffers.md)
 - [Garbage collection](garbage-collection.md)
