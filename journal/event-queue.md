@@ -18,9 +18,13 @@ all the others. Its replies waited in the socket while their timeouts fired, and
 - New sessions and requests have the lower priority, and at least one event in 33.
 - A token's check reads a copy of the clock's reference, without an event.
 
-## Why peers do not precede timers
+## Rejected
 
-An experiment let peers and the disk pass both timers and clients at the mutex. It ended the storm, but caused up to 329 `lease_lost`.
-The likely cause, from the code: other nodes derive their timeouts from the delay of this node's pongs. With that order the pongs were prompt, while the
-renewals, which are timers, waited behind thousands of others. The node looked healthy, and its leases expired. In one queue a
-pong is as late as a renewal, and the node's own clock of timeouts, which a timer drives, stretches by the same delay.
+**The lower priority for a resume's takeover.** Its connection then waited with unread frames. The client took that for a stalled path and
+dialed a Join, which waited 2 s for the attempt and was refused: 1,932 times among 3,900 moved streams. Now `Connection.Start` does not
+wait for the loop. Only the ingest service can bound takeovers, since it knows when each ends.
+
+**Peers before timers and clients.** An experiment did that at the mutex. It ended the storm, but clients reported up to 329 `lease_lost`.
+No lease was lost, by the code and the counts above: that is also the refusal of a Join whose attempt is not listed, and the attempt was listed only after
+two events of the clients' class. With peers first, the takeover could finish between them. A third priority has another flaw: other nodes
+derive their timeouts from the delay of this node's pongs, which would then say nothing about its renewals.

@@ -13,11 +13,11 @@ const (
 	// PriorityInProgress is for peers' messages, disk completions, timers and the input of established sessions. They share one
 	// priority, because other nodes derive their timeouts for this node's replies and renewals from the delay of its pongs.
 	PriorityInProgress Priority = iota
-	// PriorityNew is for an event that starts an operation: a session, a takeover or a request.
+	// PriorityNew is for an event that starts an operation: a new session or a request.
 	PriorityNew
 )
 
-// maxConsecutiveCount is about the number of events that one takeover causes on its node, so
+// maxConsecutiveCount is about the number of events that one new session causes on its node, so
 // a node whose queue never empties gives about half of its events to operations that it has just started.
 const maxConsecutiveCount = 32
 

@@ -57,7 +57,7 @@ func (c *Connection) StopWatching() {
 	c.isIdle = false
 	c.service.mutex.Unlock()
 	if wasIdle {
-		c.service.loop.Run(c.standby.close)
+		c.service.loop.Submit(0, c.standby.close)
 	}
 }
 
@@ -68,7 +68,7 @@ func (c *Connection) RequestAdvice() {
 	s.mutex.Lock()
 	c.hasFastHeartbeats = true
 	s.mutex.Unlock()
-	s.loop.Run(func() {
+	s.loop.Submit(0, func() {
 		if publisher, isOpen := c.owner.(standby.Publisher); isOpen {
 			c.standby.session = s.engine.Standby.OpenSession(publisher, func(advice standby.Advice) {
 				c.updateStatus(func(status *Status) { status.Advice = s.encodeAdvice(advice) })

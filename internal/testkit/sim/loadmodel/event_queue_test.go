@@ -7,18 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The Hellos of the storm arrive together, at nodes that need seconds for their takeovers.
-func TestStormDoesNotDelayEstablishedStreams(t *testing.T) {
-	c := StartCluster(Config{Seed: 1, RegionCount: 4, SiteSizes: []int{1}, Machine: Machine{Cores: 4}})
-	media := Media{BytesPerSecond: 2000, ChunkInterval: 500 * time.Millisecond, KeyframeRatio: 1}
-	c.StartPublishers(Offer{Count: 600, Media: media, Nodes: c.ListNodes("west"), Spread: 2 * time.Second})
-	established := c.StartPublishers(Offer{Count: 20, Media: media, Nodes: c.Nodes[1:], Spread: time.Second})
-	c.RunFor(6 * time.Second)
-	c.SetMachine(Machine{Cores: 0.15}, c.Nodes[1:]...)
-	c.ListNodes("west")[0].Crash()
-	c.Publishers.ResetDelays()
-	handoffCount := c.Measure(8 * time.Second).Handoffs
-	require.GreaterOrEqual(t, handoffCount, 600)
-	require.Less(t, established.GetAckDelay(50), time.Second, "it is 1.5 s without priorities")
-	require.Less(t, c.Publishers.GetBacklog(100), time.Second)
+func TestBurstOfRequestsDoesNotDelayEstablishedStreams(t *testing.T) {
+	c := StartCluster(Config{Seed: 1, RegionCount: 3, SiteSizes: []int{1}})
+	media := Media{BytesPerSecond: 2000, ChunkInterval: 100 * time.Millisecond, KeyframeRatio: 1}
+	node := c.Nodes[0]
+	var sockets []*socket
+	for range 5000 {
+		c.dial(node, node, func(opened *socket) { sockets = append(sockets, opened) })
+	}
+	c.RunUntil(2*time.Minute, func() bool { return len(sockets) == 5000 })
+	established := c.StartPublishers(Offer{Count: 10, Media: media, Nodes: c.Nodes[:1], Spread: time.Second})
+	c.SetMachine(Machine{Cores: 0.2}, node)
+	c.RunFor(3 * time.Second)
+	established.ResetDelays()
+	startedAt, servedCount := c.Now(), 0
+	for _, opened := range sockets {
+		opened.sendRequest(func() { servedCount++ })
+	}
+	require.True(t, c.RunUntil(5*time.Second, func() bool { return servedCount == len(sockets) }))
+	require.Greater(t, c.Now()-startedAt, 900*time.Millisecond, "the burst keeps the node busy")
+	c.RunFor(time.Second)
+	require.Less(t, established.GetAckDelay(100), 300*time.Millisecond)
 }

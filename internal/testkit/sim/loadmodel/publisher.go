@@ -119,7 +119,7 @@ func (p *Publisher) startSession(opened *socket, watchedOwner topology.NodeID) {
 	sendHello := func() {
 		p.attempt++
 		hello.State, hello.Attempt, hello.AckedOffset, p.sentCount = p.state, p.attempt, p.Media.getOffset(p.ackedCount), p.ackedCount
-		current.sendRequest(func() { current.start(hello) })
+		current.sendUp(frameBytes, func() { current.start(hello) })
 		p.sendChunks()
 	}
 	if p.state.Session != 0 {
