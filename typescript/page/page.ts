@@ -19,6 +19,7 @@ function showStatus(status: MediaStreamPublisherStatus): void {
     status.isPaused && "The buffer is full, so the camera is paused.",
     status.pausedMs > 0 && `${Math.ceil(status.pausedMs / 1000)} s were not recorded.`,
     status.skippedFrameCount > 0 && `This device was too slow to encode ${status.skippedFrameCount} frames.`,
+    status.skippedAudioMs > 0 && `This device was too slow to encode ${Math.ceil(status.skippedAudioMs / 1000)} s of sound.`,
     status.trackError?.message,
     status.lastError?.message,
   ]

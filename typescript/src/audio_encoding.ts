@@ -1,96 +1,79 @@
-// The encoder is imported with this module, because a start during an outage could not download it.
-import { registerAacEncoder } from "@mediabunny/aac-encoder";
-import { AdtsOutputFormat, AudioSample, AudioSampleSource, canEncodeAudio, NullTarget, Output } from "mediabunny";
+import type { AudioSample } from "mediabunny";
+import { AacEncoder, prepareAacEncoder } from "./aac_encoder.js";
 import type { EncodedAudioFrame } from "./frame_writer.js";
-import { outputSampleRate, Resampler } from "./resampler.js";
+import { Resampler } from "./resampler.js";
+import { StallTimer, stallTickCount } from "./stall_timer.js";
 
-/** A smaller distance between a block's timestamp and the end of the previous block is jitter. */
-const maxJitterSeconds = 0.04;
-/** A shorter gap in the input is filled with silence. */
-const maxFilledGapSeconds = 1;
-/** Beyond this many queued blocks of about 10 ms the encoder is overloaded. */
-const maxQueuedSampleCount = 1000;
+/** An encoder that is this far behind gets no input until it is at most resumeDelaySeconds behind. The queue then has 3.8 MB of stereo. */
+const maxDelaySeconds = 10;
+const resumeDelaySeconds = 2;
+/** An encoder may hold this much input until it gets more. */
+const maxLookaheadSeconds = 0.5;
 
-/** Encodes sound as AAC, the only codec of WebCodecs that every HLS player takes from MPEG-TS. */
+/**
+ * Encodes sound as AAC, the only codec of WebCodecs that every HLS player takes from MPEG-TS.
+ * A slow encoder costs sound, and a stalled one is replaced. Neither fails the track.
+ */
 export class AudioEncoding {
-  private readonly source: AudioSampleSource;
-  private readonly output: Output;
+  /** The duration of the sound that a slow or stalled encoder did not encode. */
+  skippedSeconds = 0;
+  private encoder?: AacEncoder;
   /** It has the channels of the first block. */
   private resampler?: Resampler;
-  /** The timestamps of the packets that have not come out of the ADTS muxer. */
-  private readonly packetSeconds: number[] = [];
-  private queuedSampleCount = 0;
-  private lastSample = Promise.resolve();
-  /** The end of the encoder's input. The encoder's clock omits long gaps. */
-  private endSeconds?: number;
-  /** The start of the encoder's last packet, or of its input. */
-  private encodedSeconds?: number;
-  /** From startSeconds of the encoder's clock on, the track's clock is offsetSeconds ahead. The first applies to the last packet. */
-  private readonly offsets = [{ startSeconds: -Infinity, offsetSeconds: 0 }];
+  private stallTimer?: StallTimer;
+  private isSkipping = false;
+  /** Set during finish. It ends the wait for the encoder. */
+  private abortFinish?: () => void;
 
   constructor(
-    bitsPerSecond: number,
-    writeFrame: (frame: EncodedAudioFrame) => void,
+    private readonly bitsPerSecond: number,
+    private readonly writeFrame: (frame: EncodedAudioFrame) => void,
     private readonly handleError: (error: Error) => void,
-  ) {
-    this.source = new AudioSampleSource({ codec: "aac", bitrate: bitsPerSecond, onEncodedPacket: (packet) => this.packetSeconds.push(packet.timestamp) });
-    const onFrame = (data: Uint8Array) => {
-      const seconds = (this.encodedSeconds = this.packetSeconds.shift()!);
-      while (this.offsets[1] && this.offsets[1].startSeconds <= seconds) this.offsets.shift();
-      writeFrame({ data, timestampMicroseconds: Math.round((seconds + this.offsets[0]!.offsetSeconds) * 1e6) });
-    };
-    this.output = new Output({ format: new AdtsOutputFormat({ onFrame }), target: new NullTarget() });
-    this.output.addAudioTrack(this.source);
-  }
+  ) {}
 
-  /** Uses an encoder in WebAssembly if the browser has none. */
   async start(): Promise<void> {
-    if (!(await canEncodeAudio("aac"))) registerAacEncoder();
-    await this.output.start();
+    await prepareAacEncoder();
+    this.stallTimer = new StallTimer(
+      () => this.abortFinish !== undefined || this.getDelaySeconds() > maxLookaheadSeconds,
+      () => this.discardEncoder(),
+    );
   }
 
   /** Returns the duration of the input that the encoder has not returned. */
-  getDelayMicroseconds(): number {
-    return ((this.endSeconds ?? 0) - (this.encodedSeconds ?? 0)) * 1e6;
+  getDelaySeconds(): number {
+    return this.encoder?.getDelaySeconds() ?? 0;
   }
 
   /** The sample rate and the channels may change at any block. */
   encodeSample(sample: AudioSample): void {
-    if (this.queuedSampleCount >= maxQueuedSampleCount) throw new Error(`the AAC encoder is ${maxQueuedSampleCount} blocks behind`);
-    const timestamp = this.chooseTimestamp(sample);
-    if (timestamp === undefined) return;
-    const input = new Float32Array(sample.numberOfFrames * sample.numberOfChannels);
-    sample.copyTo(input, { format: "f32", planeIndex: 0 });
+    this.isSkipping = this.getDelaySeconds() > (this.isSkipping ? resumeDelaySeconds : maxDelaySeconds);
+    if (this.isSkipping) return void (this.skippedSeconds += sample.duration);
     this.resampler ??= new Resampler(sample.numberOfChannels);
-    const data = this.resampler.convertBlock(input, sample.sampleRate, sample.numberOfChannels);
-    const queued = new AudioSample({ data, timestamp, format: "f32", sampleRate: outputSampleRate, numberOfChannels: this.resampler.channelCount });
-    this.encodedSeconds ??= timestamp;
-    this.endSeconds = timestamp + queued.duration;
-    this.queuedSampleCount++;
-    this.lastSample = this.source
-      .add(queued)
-      .catch(this.handleError)
-      .finally(() => {
-        queued.close();
-        this.queuedSampleCount--;
-      });
+    this.encoder ??= new AacEncoder(this.bitsPerSecond, this.resampler, (frame) => this.handleFrame(frame), this.handleError);
+    this.encoder.encodeSample(sample);
   }
 
-  /** Returns the time of sample on the encoder's clock, or undefined if a device whose clock is fast has already covered it. */
-  private chooseTimestamp(sample: AudioSample): number | undefined {
-    const { offsetSeconds } = this.offsets.at(-1)!;
-    const seconds = sample.timestamp - offsetSeconds;
-    const { endSeconds = seconds } = this;
-    const stepSeconds = seconds - endSeconds;
-    if (Math.abs(stepSeconds) > maxFilledGapSeconds) this.offsets.push({ startSeconds: endSeconds, offsetSeconds: offsetSeconds + stepSeconds });
-    else if (stepSeconds > maxJitterSeconds) return seconds; // Mediabunny inserts the silence.
-    else if (stepSeconds < -maxJitterSeconds - sample.duration) return undefined;
-    return endSeconds;
+  private handleFrame(frame: EncodedAudioFrame): void {
+    this.stallTimer?.recordOutput();
+    this.writeFrame(frame);
   }
 
-  /** Writes the queued frames, and releases the encoder. */
+  /** The next encoder gets twice the time, so that a slow start succeeds, and few stalled workers accumulate. */
+  private discardEncoder(): void {
+    this.skippedSeconds += this.getDelaySeconds();
+    this.encoder?.cancel();
+    this.encoder = undefined;
+    this.stallTimer!.maxTickCount *= 2;
+    this.abortFinish?.();
+  }
+
+  /** Writes the queued frames unless the encoder stalls, and releases it. */
   async finish(): Promise<void> {
-    await this.lastSample;
-    await (this.endSeconds === undefined ? this.output.cancel() : this.output.finalize());
+    if (this.stallTimer) this.stallTimer.maxTickCount = stallTickCount;
+    try {
+      await Promise.race([this.encoder?.finish(), new Promise<void>((resolve) => (this.abortFinish = resolve))]);
+    } finally {
+      this.stallTimer?.stop();
+    }
   }
 }

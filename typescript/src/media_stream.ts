@@ -38,6 +38,8 @@ export interface MediaStreamPublisherStatus extends PublisherStatus {
   audioFrameCount: number;
   /** The pictures that were not encoded, because the device is too slow. */
   skippedFrameCount: number;
+  /** The sound that was not encoded, because the device is too slow or the encoder has stalled. */
+  skippedAudioMs: number;
   /** Set while the buffer is full. Nothing is captured then, and pausedMs adds up that time. */
   isPaused: boolean;
   pausedMs: number;
@@ -66,7 +68,7 @@ export class MediaStreamPublisher {
   private readonly tracks: Track[] = [];
   private readonly interleaver = new Interleaver(
     (frame) => this.writeFrame("videoFrameCount", () => this.writer.writeVideo(frame)),
-    () => this.audio?.getDelayMicroseconds() ?? 0,
+    () => (this.audio?.getDelaySeconds() ?? 0) * 1e6,
   );
   /** The time of the first sample of either track. */
   private originMs?: number;
@@ -132,6 +134,7 @@ export class MediaStreamPublisher {
       ...this.frameCounts,
       videoBitsPerSecond: this.video?.bitsPerSecond ?? 0,
       skippedFrameCount: this.video?.skippedFrameCount ?? 0,
+      skippedAudioMs: (this.audio?.skippedSeconds ?? 0) * 1000,
       isPaused: this.pauseStartMs !== undefined,
       pausedMs: this.getPausedMs(),
       trackError: this.trackError,

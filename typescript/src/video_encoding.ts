@@ -1,5 +1,6 @@
 import type { VideoSample } from "mediabunny";
 import type { EncodedVideoFrame } from "./frame_writer.js";
+import { StallTimer } from "./stall_timer.js";
 
 /** Beyond this many queued pictures the encoder is overloaded, and further ones would only add delay. */
 const maxQueuedFrameCount = 8;
@@ -38,6 +39,7 @@ export class VideoEncoding {
   private keyframeSeconds = -Infinity;
   private isAfterGap = false;
   private discontinuityMicroseconds?: number;
+  private stallTimer?: StallTimer;
 
   constructor(
     private readonly options: { keyframeIntervalSeconds: number; frameRate: number },
@@ -47,6 +49,7 @@ export class VideoEncoding {
     this.encoder = new VideoEncoder({
       error: handleError,
       output: (chunk) => {
+        this.stallTimer?.recordOutput();
         const data = new Uint8Array(chunk.byteLength);
         chunk.copyTo(data);
         writeFrame({ data, timestampMicroseconds: chunk.timestamp, isKeyframe: chunk.type === "key", isDiscontinuity: chunk.timestamp === this.discontinuityMicroseconds });
@@ -84,9 +87,20 @@ export class VideoEncoding {
     }
   }
 
-  /** Writes the queued frames, and releases the encoder. */
+  /** Writes the queued frames, and releases the encoder. It rejects if the encoder stalls. */
   async finish(): Promise<void> {
-    if (this.encoder.state === "configured") await this.encoder.flush();
-    if (this.encoder.state !== "closed") this.encoder.close();
+    try {
+      await new Promise<void>((resolve, reject) => {
+        this.stallTimer = new StallTimer(
+          () => true,
+          () => reject(new Error(`the video encoder has stalled with encodeQueueSize=${this.encoder.encodeQueueSize}`)),
+        );
+        if (this.encoder.state === "configured") this.encoder.flush().then(resolve, reject);
+        else resolve();
+      });
+    } finally {
+      this.stallTimer?.stop();
+      if (this.encoder.state !== "closed") this.encoder.close();
+    }
   }
 }
