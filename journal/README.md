@@ -23,6 +23,7 @@ and [where a storm's time goes](storm-time.md).
 - [Answers that stay true](final-answers.md)
 - [A standby and two failure detectors](standby.md)
 - [Standbys chosen by delay and share](standby-cost.md)
+- [A region's silence is reported after one tick](region-silence.md)
 - [When a direct connection takes over](direct-takeover.md)
 - [Tails in a storm, without a change of rule S4](inline-tails.md)
 - [Copying a large recovery tail](large-tails.md)

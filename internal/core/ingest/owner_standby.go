@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 )
@@ -36,6 +37,9 @@ func (o *Owner) EstimateBitrate() int64 {
 	}
 	return o.session.EstimateBitrate()
 }
+
+// GetChunkInterval implements standby.Publisher.
+func (o *Owner) GetChunkInterval() time.Duration { return o.lateness.chunkInterval }
 
 // GetLoad implements standby.Publisher.
 func (o *Owner) GetLoad() int64 {

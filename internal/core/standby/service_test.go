@@ -25,6 +25,7 @@ func (*idlePublisher) GetStream() string                 { return "news" }
 func (*idlePublisher) GetPreferredNode() topology.NodeID { return "" }
 func (*idlePublisher) GetBitrate() int64                 { return flow.AssumedBitrate }
 func (*idlePublisher) EstimateBitrate() int64            { return flow.AssumedBitrate }
+func (*idlePublisher) GetChunkInterval() time.Duration   { return 0 }
 func (*idlePublisher) GetLoad() int64                    { return flow.AssumedBitrate }
 func (*idlePublisher) GetLateness() time.Duration        { return 0 }
 func (*idlePublisher) IsWaiting() bool                   { return false }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -11,6 +12,8 @@ const (
 	lateCommitTicks = 4
 	// sparseBitrate, 256 kbps in bytes per second, is where frequent heartbeats cost as much as the stream.
 	sparseBitrate = 32_000
+	// maxDenseChunkInterval is the longest at which the acks of a stream replace those heartbeats.
+	maxDenseChunkInterval = 3 * protocol.OwnerHeartbeatInterval / 2
 	// updateTicks, 400 ms, is the period at which a session is updated while its node commits and no peer changes.
 	updateTicks = 8
 	// probeMargin is how much longer than its round trip an acceptor may take to answer.
@@ -33,6 +36,8 @@ type Publisher interface {
 	GetBitrate() int64
 	// EstimateBitrate returns flow.Session.EstimateBitrate, which may be too low for a late session.
 	EstimateBitrate() int64
+	// GetChunkInterval returns the least time between the timestamps of two acks, or 0 if it is unknown.
+	GetChunkInterval() time.Duration
 	// GetLoad returns flow.Session.GetLoad.
 	GetLoad() int64
 	// ListReplicas returns those of the open segment, or nil before a takeover has chosen them.
@@ -109,7 +114,7 @@ func (s *Session) update() {
 		if load := s.publisher.GetLoad(); load != s.load {
 			s.assignStandby(s.advice.Standby, load)
 		}
-		s.advice.IsSparse = s.publisher.EstimateBitrate() < sparseBitrate
+		s.advice.IsSparse = isSparse(s.publisher)
 		s.updateStall()
 		s.updateReturn()
 	} else {
@@ -130,6 +135,11 @@ func (s *Session) update() {
 		s.sentAdvice = s.advice
 		s.onAdvice(s.advice)
 	}
+}
+
+func isSparse(publisher Publisher) bool {
+	interval := publisher.GetChunkInterval()
+	return publisher.EstimateBitrate() < sparseBitrate && (interval == 0 || interval > maxDenseChunkInterval)
 }
 
 // updateStall sends the client on if all commits have stopped and no majority answers. With a majority the

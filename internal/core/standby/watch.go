@@ -14,8 +14,10 @@ func (*heartbeat) Route() env.Route { return env.Route{Kind: 230, Lane: env.Lane
 // watchedOwner is a node that a client asks about.
 type watchedOwner struct {
 	// silentTicks counts the ticks since any message.
-	silentTicks   int
-	state         protocol.OwnerState
+	silentTicks int
+	state       protocol.OwnerState
+	// isSuspected is watchedRegion.isSuspected.
+	isSuspected   bool
 	deliveryCount uint64
 	watches       env.OrderedMap[*Watch, struct{}]
 }
@@ -25,6 +27,8 @@ type Watch struct {
 	service  *Service
 	owner    *watchedOwner
 	onChange func(protocol.OwnerState)
+	// reportedState is the latest argument of onChange, or else the initial state unless that depends on the kind of client.
+	reportedState protocol.OwnerState
 	// readerID and onMove are those of WatchReaderNode.
 	readerID uint32
 	onMove   func(topology.NodeID)
@@ -36,6 +40,9 @@ func (s *Service) WatchOwner(node topology.NodeID, onChange func(protocol.OwnerS
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "node=%.40q is not another node of this cluster", node)
 	}
 	w := &Watch{service: s, owner: s.getOwner(node), onChange: onChange}
+	if !w.owner.isSuspected {
+		w.reportedState = w.owner.state
+	}
 	w.owner.watches.Set(w, struct{}{})
 	return w, nil
 }
@@ -44,6 +51,14 @@ func (s *Service) WatchOwner(node topology.NodeID, onChange func(protocol.OwnerS
 func (w *Watch) GetState() protocol.OwnerState {
 	if w.owner.state == protocol.OwnerAlive && w.service.Peers.IsShortageGeneral() { // No tick may have run since a pause.
 		return protocol.OwnerUnknown
+	}
+	return w.classifyOwner()
+}
+
+// classifyOwner reports a suspected owner as silent only to a publisher, because a reader's notice cannot be withdrawn.
+func (w *Watch) classifyOwner() protocol.OwnerState {
+	if w.owner.state == protocol.OwnerAlive && w.owner.isSuspected && w.onMove == nil {
+		return protocol.OwnerSilent
 	}
 	return w.owner.state
 }
@@ -74,7 +89,9 @@ func (s *Service) checkOwners() {
 			s.owners.Delete(node)
 		}
 	}
+	s.checkRegions()
 	for node, owner := range s.owners.All() {
+		owner.isSuspected = s.regions[s.getNode(node).Region].isSuspected()
 		if state := s.classifyOwner(node, owner); state != owner.state {
 			s.env.Logger.Debug("owner state changed", "owner", node, "state", state, "reply_margin_ms", s.env.ReplyMargin.Milliseconds())
 			owner.state = state
@@ -82,7 +99,10 @@ func (s *Service) checkOwners() {
 				s.env.Metrics.Add(&silentOwners, 1)
 				s.Peers.ReportSilence(node)
 			}
-			for w := range owner.watches.All() {
+		}
+		for w := range owner.watches.All() {
+			if state := w.classifyOwner(); state != w.reportedState {
+				w.reportedState = state
 				w.onChange(state)
 			}
 		}
@@ -95,7 +115,10 @@ func (s *Service) classifyOwner(node topology.NodeID, owner *watchedOwner) proto
 	if s.hasStalledSession || s.Peers.IsShortageGeneral() {
 		return protocol.OwnerUnknown
 	}
-	minSilentTicks := silenceTicks + int(s.env.ReplyMargin/tickInterval)
+	minSilentTicks := silenceTicks
+	if !owner.isSuspected {
+		minSilentTicks += int(s.env.ReplyMargin / tickInterval)
+	}
 	if owner.silentTicks < minSilentTicks {
 		return protocol.OwnerAlive
 	}
