@@ -109,7 +109,7 @@ func (s *chunkStore) FindEnds(starts []env.SegmentStart, done func([]protocol.Of
 	submitQuery(s.index, s.audits, done, func() (ends []protocol.Offset, err error) {
 		ends = make([]protocol.Offset, len(starts))
 		for index, segment := range starts {
-			ends[index], err = s.findIndexedEnd(segment.Key, segment.Start)
+			ends[index], err = s.findAuditedEnd(segment.Key, segment.Start)
 			if err != nil {
 				return nil, err
 			}

@@ -140,6 +140,10 @@ func (d *knownDamage) findDamage(header recordHeader) (known damage, isKnown boo
 	return d.corruptRecords.Peek(header.location)
 }
 
+func (d *knownDamage) hasDamage() bool {
+	return d.corruptRecords.Len() > 0 || len(*d.damagedFiles.Load()) > 0
+}
+
 func (d *knownDamage) isKnownCorrupt(header recordHeader) bool {
 	_, isKnown := d.findDamage(header)
 	return isKnown

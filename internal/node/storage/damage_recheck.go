@@ -76,7 +76,7 @@ func (s *chunkStore) checkEndIsCertain(key record.SegmentKey, end protocol.Offse
 		seconds, _ := binary.Uvarint(value)
 		noteError(time.Unix(int64(seconds), 0))
 	})
-	if err == nil && (s.corruptRecords.Len() > 0 || len(*s.damagedFiles.Load()) > 0) {
+	if err == nil && s.hasDamage() {
 		err = s.index.visitContiguous(key, end, func(header recordHeader) bool {
 			if damage, isKnown := s.findDamage(header); isKnown && damage.isIOError {
 				noteError(damage.foundAt)

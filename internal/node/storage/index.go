@@ -59,6 +59,7 @@ type chunkIndex struct {
 	queryMutex sync.RWMutex
 	// onReplacedEntry is called, without blocking, when a query passes an entry that is not current.
 	onReplacedEntry func(recordHeader)
+	audited         *auditCache
 
 	// Owned by the reclaimer.
 	syncCount           uint64
@@ -77,7 +78,7 @@ func newCheckpoint(file fileID) checkpoint { return checkpoint{location{file, 0}
 
 func openChunkIndex(disk *disk) (index *chunkIndex, start checkpoint, err error) {
 	options := &pebble.Options{DisableWAL: true, MemTableSize: 4 << 20}
-	index = &chunkIndex{database: &database{disk: disk, path: disk.getPath(indexDirectoryName), options: options}}
+	index = &chunkIndex{database: &database{disk: disk, path: disk.getPath(indexDirectoryName), options: options}, audited: newAuditCache()}
 	err = index.openOrReplace(func() (err error) {
 		start, err = index.loadCheckpoint()
 		return cmp.Or(err, index.loadSyncCount())

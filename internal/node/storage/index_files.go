@@ -125,6 +125,7 @@ func (x *chunkIndex) removeEntries(headers []recordHeader) error {
 		removedBytes[file] += previous
 	}
 	x.hasUnsyncedRemovals = true
+	defer x.audited.invalidateEntries(headers)
 	return x.update(func(batch *indexBatch) {
 		for _, header := range headers {
 			batch.removeEntry(header)

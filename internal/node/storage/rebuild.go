@@ -110,6 +110,7 @@ func (r *reclaimer) rebuildIndexIfRequested() error {
 func (r *reclaimer) replaceIndex() (fileID, error) {
 	r.index.queryMutex.Lock()
 	defer r.index.queryMutex.Unlock()
+	r.index.audited.invalidateAll()
 	var firstNewFile fileID
 	err := r.closeActiveFile(func() error {
 		firstNewFile = fileID(r.writer.activeFileID.Load())
