@@ -73,7 +73,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1668 | A resume waits for its handshake | Before the handshake, a node cannot tell a resuming client from a new one. | None |
 | K1669 | SRT and RTMP readers do not move | They have no standby, and choose between the stream and its live log only when they connect. | None |
 | K1671 | Live first delays readers in order | The backlog gets only the rate that live video leaves. | None |
-| K1672 | A returned route is noticed late | All failed peers share one budget of dials. | None |
 | K1673 | TypeScript is slow on a lossy link | It uses one TCP connection. | None |
 | K1674 | A stream starts late on a bad link | QUIC is tried only after TCP has fallen behind. | None |
 | K1675 | A storm near the CPU limit never ends | A node starts every takeover at once, its peers' replies get no priority, and each retry repeats the work. | None |

@@ -53,26 +53,62 @@ func TestRedialsShareOneBudgetUntilAPeerRecovers(t *testing.T) {
 	sendToAll()
 	require.Never(t, func() bool { return dialer.readMetric("baton_peer_dials_total") > dialCount }, 2*maxDialBackoff, 10*time.Millisecond)
 
+	startTime := time.Now()
 	recovering.startWithMap(buildMap(dialer, recovering))
+	waitUntil(t, func() bool {
+		dialer.mutex.Lock()
+		defer dialer.mutex.Unlock()
+		laterCount := 0
+		for queue := range dialer.redials.failedQueues {
+			if queue.recoveryDialTime.After(startTime.Add(failedCount * recoverySpacing / 2)) {
+				laterCount++
+			}
+		}
+		return laterCount > failedCount/4
+	})
 	require.Eventually(t, func() bool {
 		sendToAll()
 		return dialer.readMetric("baton_peer_dials_total") >= dialCount+failedCount-1
 	}, failedCount*redialSpacing/2, 100*time.Millisecond, "the recovery of one peer caused no redial of the others")
 }
 
-func TestRedialsOfASilentRegionApproachTheBudgetAtOnce(t *testing.T) {
-	const silentCount, outage = 120, 15 * time.Second
-	budget, queue := redialBudget{failedQueues: map[*sendQueue]struct{}{}}, (&peer{}).getQueue(env.LaneControl)
-	for range silentCount {
-		budget.failedQueues[&sendQueue{}] = struct{}{}
+func newSiteQueue(site string) *sendQueue { return (&peer{site: site}).getQueue(env.LaneControl) }
+
+// failRegion records one failed dial for each of 120 peers in six sites.
+func failRegion() (budget *redialBudget, queues []*sendQueue) {
+	budget = &redialBudget{failedQueues: map[*sendQueue]struct{}{}}
+	for index := range 120 {
+		queue := newSiteQueue(fmt.Sprint(index % 6))
+		queue.backoff.recordFailure(budget.getMinBackoff(queue))
+		budget.addQueue(queue)
+		queues = append(queues, queue)
 	}
-	redialCount := -silentCount
-	for range silentCount {
-		var backoff dialBackoff
-		for elapsed := time.Duration(0); elapsed < outage; redialCount++ {
-			backoff.recordFailure(budget.getMinBackoff(queue, connectTimeout))
-			elapsed += connectTimeout + backoff.getRetryTime(budget.getMaxBackoff(time.Now())).Sub(backoff.failureTime)
+	return budget, queues
+}
+
+func getBackoffDelay(budget *redialBudget, queue *sendQueue) time.Duration {
+	return budget.getRetryTime(queue).Sub(queue.backoff.failureTime)
+}
+
+func TestRedialsOfALostRegionApproachTheBudgetAtOnce(t *testing.T) {
+	const outage = 15 * time.Second
+	for _, dialDuration := range []time.Duration{connectTimeout, 100 * time.Millisecond} { // Silent, and refusing.
+		budget, queues := failRegion()
+		redialCount := 0
+		for _, queue := range queues {
+			for elapsed := dialDuration + getBackoffDelay(budget, queue); elapsed < outage; elapsed += dialDuration + getBackoffDelay(budget, queue) {
+				queue.backoff.recordFailure(budget.getMinBackoff(queue))
+				redialCount++
+			}
 		}
+		require.LessOrEqual(t, float64(redialCount)/outage.Seconds(), 20.0)
 	}
-	require.LessOrEqual(t, float64(redialCount)/outage.Seconds(), 24.0)
+}
+
+func TestLostRegionDoesNotDelayTheRedialOfAnotherRoute(t *testing.T) {
+	budget, _ := failRegion()
+	route := newSiteQueue("other")
+	route.backoff = dialBackoff{failureTime: time.Now(), delay: maxIdleDialBackoff, jitter: 1}
+	budget.addQueue(route)
+	require.Equal(t, 700*time.Millisecond, getBackoffDelay(budget, route))
 }
