@@ -48,13 +48,3 @@ func TestExpiriesYieldToLateRepliesForALimitedTime(t *testing.T) {
 	require.False(t, c.RunUntil(9*time.Second, hasExpiry))
 	require.True(t, c.RunUntil(3*time.Second, hasExpiry))
 }
-
-func TestYieldingEndsWithTheLateReplies(t *testing.T) {
-	c := crashDuringLateReplies(t)
-	c.RunFor(time.Second)
-	hasRun := false
-	c.Nodes[1].Run(func() { c.Nodes[1].Env.RunAfterYielding(func() { hasRun = true }) })
-	require.False(t, c.RunUntil(time.Second, func() bool { return hasRun }))
-	c.Network.Filter = nil
-	require.True(t, c.RunUntil(env.MaxYieldDuration/2, func() bool { return hasRun }))
-}

@@ -103,6 +103,6 @@ func (s *Service) moveDescriptors(stream string, sealed []record.Descriptor, onM
 	if len(sealed) >= compactionThreshold {
 		s.env.AfterFunc(s.env.AddJitter(descriptorMoveDelay/10), moveNext)
 	} else if len(sealed) > 0 {
-		s.env.AfterFunc(s.env.AddJitter(descriptorMoveDelay), func() { s.env.RunAfterYielding(moveNext) })
+		s.env.AfterFunc(s.env.AddJitter(descriptorMoveDelay), func() { s.descriptorPacer.RunJob(s.lease.GetAcceptors(stream), moveNext) })
 	}
 }

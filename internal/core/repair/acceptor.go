@@ -37,7 +37,7 @@ func (a *acceptor) handleAccept(stored lease.StoredRegister) {
 }
 
 func (a *acceptor) newRecordReport(stream string, latest record.Record) streamReport {
-	report := streamReport{Stream: stream, From: latest.SealedEnd, Revision: latest.Revision}
+	report := streamReport{Stream: stream, From: latest.SealedEnd, Revision: latest.Revision, isDeletion: latest.Deleted}
 	for _, sealed := range latest.Sealed {
 		report.From = min(report.From, sealed.Start)
 		report.NeedsQuorum = report.NeedsQuorum || slices.ContainsFunc(sealed.Replicas, a.isInactive)

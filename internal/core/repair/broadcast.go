@@ -50,7 +50,8 @@ func (c *coordinator) trackReconnectWindow(task *streamTask, latest record.Recor
 	if current := identifyDisconnection(latest); task.disconnection != current {
 		task.disconnection, task.disconnectedAt = current, c.env.Now()
 	}
-	return max(c.getReconnectWindow(latest)-(c.env.Now()-task.disconnectedAt), 0)
+	task.timesOutAt = task.disconnectedAt + c.getReconnectWindow(latest)
+	return max(task.timesOutAt-c.env.Now(), 0)
 }
 
 func (n *nodeContext) getReconnectWindow(latest record.Record) time.Duration {
@@ -67,7 +68,7 @@ func (n *nodeContext) getReconnectWindow(latest record.Record) time.Duration {
 // checkReconnectWindow reports whether the stream must end now, or else schedules that inspection.
 func (i *inspection) checkReconnectWindow() (hasElapsed bool) {
 	if !isAwaitingReconnect(i.latest) {
-		i.task.disconnection = disconnection{}
+		i.task.disconnection, i.task.timesOutAt = disconnection{}, 0
 		return false
 	}
 	remaining := i.trackReconnectWindow(i.task, i.latest)

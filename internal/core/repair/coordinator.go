@@ -21,6 +21,8 @@ type coordinator struct {
 	uptime   *uptimeCounter
 
 	shards []shardState
+	// dueScans has the indexes of the shards whose scan awaits its start.
+	dueScans workQueue[int]
 	// scans holds those that are ready to list registers. scanAuditCount counts their unanswered audits.
 	scans          []*shardScan
 	scanAuditCount int
@@ -29,10 +31,8 @@ type coordinator struct {
 	// tasks has the streams that are live, changed recently, or need work soon.
 	tasks                               env.OrderedMap[string, *streamTask]
 	localInspections, quorumInspections workQueue[string]
-	// pacedUntil is the earliest start of the next quorum inspection during an outage.
-	pacedUntil time.Duration
-	repairs    workQueue[record.SegmentKey]
-	archivals  workQueue[record.SegmentKey]
+	repairs                             workQueue[record.SegmentKey]
+	archivals                           workQueue[record.SegmentKey]
 	// objectChecks has the archivals of segments that are archived already, which may be all retained ones at once.
 	objectChecks  workQueue[record.SegmentKey]
 	confirmations workQueue[record.SegmentKey]

@@ -42,7 +42,12 @@ func (c *coordinator) newInspection(task *streamTask, release func()) *inspectio
 
 func (c *coordinator) inspectByQuorum(task *streamTask, release func()) {
 	i := c.newInspection(task, release)
-	task.NeedsQuorum, i.listDescriptors = false, c.node.Lease.ListDescriptors
+	task.NeedsQuorum, task.isDeletion, i.listDescriptors = false, false, c.node.Lease.ListDescriptors
+	err := c.checkMajority(i.stream)
+	if err != nil {
+		i.finish(err)
+		return
+	}
 	// ResolveRecord also seals an open segment whose owner is gone.
 	c.node.Ingest.ResolveRecord(i.stream, func(chosen record.Record, err error) {
 		if err != nil {

@@ -17,6 +17,11 @@ const searchPageSize = 16
 var errNotClosed = errors.New("no chosen record has closed the segment")
 
 func (n *nodeContext) readChosenRecord(stream string, done func(record.Record, error)) {
+	err := n.checkMajority(stream)
+	if err != nil {
+		n.env.Post(func() { done(record.Record{}, err) })
+		return
+	}
 	n.node.Lease.Read(stream, func(snapshot lease.Snapshot, err error) {
 		if err != nil || snapshot.IsChosen {
 			done(snapshot.Record, err)

@@ -40,12 +40,14 @@ type streamReport struct {
 	isBackground bool
 	// isInScanResult is set if the backlog of the shard's last scan includes the stream.
 	isInScanResult bool
+	// isDeletion is set if this node has accepted the deletion of the stream.
+	isDeletion bool
 }
 
 func (r *streamReport) merge(other streamReport) {
 	r.IsDegraded, r.IsUrgent = r.IsDegraded || other.IsDegraded, r.IsUrgent || other.IsUrgent
 	r.isBackground, r.isInScanResult = r.isBackground && other.isBackground, r.isInScanResult || other.isInScanResult
-	r.From, r.NeedsQuorum = min(r.From, other.From), r.NeedsQuorum || other.NeedsQuorum
+	r.From, r.NeedsQuorum, r.isDeletion = min(r.From, other.From), r.NeedsQuorum || other.NeedsQuorum, r.isDeletion || other.isDeletion
 	if other.Revision.IsAfter(r.Revision) {
 		r.Revision = other.Revision
 	}

@@ -12,6 +12,8 @@ type workQueue[K comparable] struct {
 	freeSlots, freeFirstSlots int
 	jobs                      map[K]jobState
 	waiting                   [lowestPriority + 1][]job[K]
+	// mayStart, if not nil, can postpone the first of waitingCount jobs and all after it. It then calls retry later.
+	mayStart func(key K, priority, waitingCount int, retry func()) bool
 }
 
 type jobState struct {
@@ -60,6 +62,8 @@ func (q *workQueue[K]) hasJob(key K) bool {
 	return found
 }
 
+func (q *workQueue[K]) isWaiting(key K) bool { return q.hasJob(key) && !q.jobs[key].isRunning }
+
 // getPriority returns the priority of the job of key, or lowestPriority if there is none.
 func (q *workQueue[K]) getPriority(key K) int {
 	if state, found := q.jobs[key]; found {
@@ -72,14 +76,25 @@ func (q *workQueue[K]) isHalfEmpty(priority int) bool {
 	return len(q.waiting[priority]) <= maxWaitingJobs/2
 }
 
+func (q *workQueue[K]) countWaitingJobs() (count int) {
+	for _, jobs := range q.waiting {
+		count += len(jobs)
+	}
+	return count
+}
+
 func (q *workQueue[K]) startJobs() {
 	for priority := range q.waiting {
 		for (q.freeSlots > 0 || priority == 0 && q.freeFirstSlots > 0) && len(q.waiting[priority]) > 0 {
 			next := q.waiting[priority][0]
+			isReplaced := q.jobs[next.key] != (jobState{priority: priority}) || !q.hasJob(next.key) // By a more urgent job.
+			if !isReplaced && q.mayStart != nil && !q.mayStart(next.key, priority, q.countWaitingJobs(), q.startJobs) {
+				return
+			}
 			q.waiting[priority][0] = job[K]{}
 			q.waiting[priority] = q.waiting[priority][1:]
-			if q.jobs[next.key] != (jobState{priority: priority}) || !q.hasJob(next.key) {
-				continue // A more urgent job replaced it.
+			if isReplaced {
+				continue
 			}
 			q.addFreeSlots(priority, -next.weight)
 			q.jobs[next.key] = jobState{priority, true}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/segment"
@@ -21,6 +22,7 @@ type scrubber struct {
 	*nodeContext
 	inventory *inventory
 	reporter  *reporter
+	pacer     *peers.Pacer
 }
 
 // scrubOpenCopies reads copies, and then those that are open after an audit delay, and so on. An open
@@ -41,7 +43,7 @@ func (s *scrubber) scrubOpenCopies(copies []segment.OpenCopy) {
 			s.inventory.markDamaged(open.Key)
 			s.inventory.reportDamagedCopy(open.Key)
 		}
-		s.env.AfterFunc(sweepDelay, func() { s.env.RunAfterYielding(func() { s.scrubOpenCopies(copies[1:]) }) })
+		s.env.AfterFunc(sweepDelay, func() { s.pacer.RunJob(nil, func() { s.scrubOpenCopies(copies[1:]) }) })
 	})
 }
 
