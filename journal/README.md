@@ -28,6 +28,7 @@ and [where a storm's time goes](storm-time.md).
 - [Tails in a storm, without a change of rule S4](inline-tails.md)
 - [Copying a large recovery tail](large-tails.md)
 - [The tail of a takeover in a storm](rebuilt-tails.md)
+- [Takeovers under overload](takeover-overload.md)
 - [The resend after a handoff](handoff-resend.md)
 - [Redirects of new sessions](redirects.md)
 - [The cost of a start, and of a small stream](cheap-starts.md)

@@ -26,6 +26,8 @@ type peerReplies struct {
 	latest, peak replySample
 	// probedAt is the time of the last retransmission without evidence of a loss.
 	probedAt time.Duration
+	// isUnreachable is set from RecordUnreachable until the next reply.
+	isUnreachable bool
 }
 
 type replySample struct{ repliedAt, margin time.Duration }
@@ -62,12 +64,15 @@ func (e *Env) SetRoundTrip(node topology.NodeID, roundTrip time.Duration) {
 // RecordReply notes that node has answered a request of LaneControl that was sent at the running time sentAt.
 func (e *Env) RecordReply(node topology.NodeID, sentAt time.Duration) {
 	now, replies := e.GetRunningTime(), e.getPeerReplies(node)
-	replies.answeredThrough = max(replies.answeredThrough, sentAt)
+	replies.answeredThrough, replies.isUnreachable = max(replies.answeredThrough, sentAt), false
 	replies.latest = replySample{now, ComputeReplyMargin(now - sentAt - replies.roundTrip)}
 	if replies.latest.margin >= replies.peak.getMargin(now) {
 		replies.peak = replies.latest
 	}
 }
+
+// RecordUnreachable stops the retransmissions to node until its next reply. The caller must keep pinging it.
+func (e *Env) RecordUnreachable(node topology.NodeID) { e.getPeerReplies(node).isUnreachable = true }
 
 // GetReplySilence returns the running time since the last reply of node.
 func (e *Env) GetReplySilence(node topology.NodeID) time.Duration {
@@ -83,13 +88,13 @@ func (e *Env) IsReplyOverdue(node topology.NodeID, dueAt time.Duration) bool {
 
 // AdmitRetransmission reports whether to repeat a request that was last sent to node at the running time sentAt, at least
 // interval ago. Connections are reliable, so a copy helps only if node has answered a later request. A node that
-// answers earlier ones gets no copy, and a silent one gets one per interval, however many requests wait for it.
+// answers earlier ones or is unreachable gets no copy, and a silent one gets one per interval, however many requests wait for it.
 func (e *Env) AdmitRetransmission(node topology.NodeID, sentAt, interval time.Duration) bool {
 	now, replies := e.GetRunningTime(), e.getPeerReplies(node)
 	if replies.answeredThrough > sentAt {
 		return true
 	}
-	if now < max(replies.latest.repliedAt, replies.probedAt)+interval {
+	if replies.isUnreachable || now < max(replies.latest.repliedAt, replies.probedAt)+interval {
 		return false
 	}
 	replies.probedAt = now

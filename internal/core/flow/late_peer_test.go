@@ -59,20 +59,30 @@ func TestTakeoverRefusesInTimeOnceItsLateReplicaIsSilent(t *testing.T) {
 	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(moved.err))
 }
 
-func TestSilentAcceptorGetsOneRetransmissionPerInterval(t *testing.T) {
-	const roundCount, intervalCount = 100, 5
-	c := startFiveSites(t, 100*time.Millisecond)
-	proposer := c.Nodes[0]
-	c.Network.Isolate(proposer.ID)
-	c.RunFor(time.Second)
-	requestCount := c.countPackets("*lease.readRequest", c.Nodes[1])
+// countReadRequests returns how many requests of roundCount rounds the first node sends to the second.
+func (c *cluster) countReadRequests(roundCount int) int {
+	proposer, requestCount := c.Nodes[0], c.countPackets("*lease.readRequest", c.Nodes[1])
 	proposer.Run(func() {
 		for index := range roundCount {
 			c.engines[proposer].Lease.Read(fmt.Sprint("stream", index), func(lease.Snapshot, error) {})
 		}
 	})
 	c.RunFor(lease.RoundTimeout)
-	require.InDelta(t, roundCount, *requestCount, 2*intervalCount)
+	return *requestCount
+}
+
+func TestSilentAcceptorGetsOneRetransmissionPerInterval(t *testing.T) {
+	const roundCount, intervalCount = 100, 5
+	c := startFiveSites(t, 100*time.Millisecond)
+	c.Network.Isolate(c.Nodes[0].ID)
+	require.InDelta(t, roundCount, c.countReadRequests(roundCount), intervalCount)
+}
+
+func TestUnreachableAcceptorGetsNoRetransmission(t *testing.T) {
+	c := startFiveSites(t, 100*time.Millisecond)
+	c.Network.Isolate(c.Nodes[0].ID)
+	c.RunFor(2 * time.Second)
+	require.Equal(t, 1, c.countReadRequests(1))
 }
 
 func TestSilentReplicaGetsOneRepeatedFencePerInterval(t *testing.T) {

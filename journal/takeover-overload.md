@@ -1,0 +1,64 @@
+# Takeovers under overload
+
+## Problem
+
+A region with 3,900 of 4,600 small streams was killed, on ten nodes that shared four CPUs. Nodes that reached a quorum refused 12,323 resumes with `no_quorum`,
+and the longest resume took 32 s ([K1720](bugs/k1720-refusals-beside-one-slow-peer.md)). On 600 nodes, a run with a cut-off region had 851,000 lease
+retransmissions and 206,000 round timeouts.
+
+All timeouts followed one reply margin, the upper quartile of the peers' pong delays. One slow peer leaves that near 0, although every takeover may need its
+fence reply. On the slow node itself, the margin fell to 0 as soon as its pongs were a second apart.
+
+## Design
+
+**Each peer has a margin of its own** (`env/reply_tracker.go`), from the delay of its pongs, lease replies and fence replies. It lasts for a second after a reply, so an isolated
+node has none. Only replies count: a peer's own requests also arrive over a link that works in one direction. A round or recovery goes on while the members that
+are not overdue can complete its quorum. This replaced `awaitLateReplies`, the slow rounds and the lease layer's own record of queue progress. The general margin stays as the least margin
+of every peer: in a large cluster a node asks most acceptors too rarely to measure them.
+
+**A request is repeated only on evidence.** A lane keeps its order, so a reply to a later request shows that an earlier one was lost, refused, or waits for a disk. A silent peer gets
+one copy per interval for all rounds together, and an unreachable one none. On 150 nodes, almost all retransmissions had come from the cut-off region, four per round timeout.
+
+**A node runs at most 384 takeovers for encoders** (`ingest/takeover_queue.go`). Later ones wait, resumes first, and start under a limit that falls with the general margin, to 128. A storm of up to 384 never
+meets the queue. If replies are on time, the running takeovers lack a quorum and not CPU time, so a queued one starts within 0.5 s, and is refused 1.5 s after its Hello as before.
+
+## Each change alone
+
+Real processes, on a host with a load average of 60 to 140. Each row is one run, and the runs differ more by the host than by the limit.
+
+| Build | Moved streams | CPUs busy before | `no_quorum` | Resume p50; max, in s |
+|---|---|---|---|---|
+| 702b67e3 | 3,900 | 64% | 12,323 | 11.3; 31.8 |
+| Margins and retransmissions | 3,900 | 67%; 75% | 0; 0 | 2.3; 5.6, and 1.3; 7.0 |
+| And a constant limit of 128 | 3,900 | 86% | 0 | 2.0; 6.6 |
+| The final limit, with the node's event queue | 4,400 | 65% | 0 | 1.4; 4.1 |
+
+In the load model, eight nodes lose a region, and the nearest one has less CPU time than the others. Delays are each stream's worst, in s, for two seeds.
+
+| 2,500 streams; 0.2 and 0.4 cores | `no_quorum` | Retransmissions | Moved p50 | Moved p99 |
+|---|---|---|---|---|
+| 702b67e3 | 289, 306 | 6,889, 7,310 | 3.6, 3.4 | 16.2, 19.6 |
+| Margins and retransmissions | 0, 0 | 3,303, 4,044 | 2.7, 2.5 | 9.4, 13.2 |
+| And a constant limit of 128 | 0, 0 | 1,919, 2,954 | 2.9, 2.8 | 10.1, 9.7 |
+| And a constant limit of 32 | 0, 0 | 2,047, 2,912 | 3.5, 4.0 | 15.8, 18.2 |
+
+| 5,000 streams; 0.5 and 0.6 cores, with the event queue | Moved p50 | Moved p99 | Established p50 | Rolls | Handoffs |
+|---|---|---|---|---|---|
+| No limit | 3.0, 3.2 | 6.0, 6.5 | 2.3, 2.2 | 1,779, 1,187 | 5,000, 5,155 |
+| The final limit | 2.6, 2.6 | 6.2, 6.0 | 1.0, 1.0 | 1,055, 881 | 6,507, 6,630 |
+
+So the margins end the refusals, and the limit mainly protects established streams. It does not shorten the storm, and in that run nodes moved more sessions on.
+With 2,500 streams and the event queue, its effect was within the spread of the seeds.
+
+## Wrong guesses, and what is not built
+
+- **A lower limit seemed safer.** With 32, streams that had resumed took the CPU time of those that waited, and the waiting streams' leases expired, which cost a second takeover each.
+- **A peer's margin first followed only its latest reply.** A prompt pong then ended the wait for a request that it had overtaken at the disk. The highest margin now stays for a second.
+- **A takeover's work is not handed to the client's next connection.** Without refusals, a client that gives up goes to another node. A new attempt needs its own Prepare anyway, beside which the
+  fence costs no time, and the copy of a large tail already outlives its connection.
+- **The lease layer is not the storm's cost.** With its decoding and its store it took about 0.55 ms per takeover on all nodes together, 13% of their CPU time in the first 6 s. Decoding records was 5%.
+
+## Cost
+
+A node whose slow peer still answers other requests refuses later: by up to six times that peer's delay, and 8 s at most for each step. A request that is lost on the way to an unreachable
+peer is repeated only after its next pong or connection, up to 0.4 s later than before.
