@@ -29,6 +29,7 @@ func (s *simulation) checkMissingObject() {
 	if len(keys) == 0 {
 		return
 	}
+	s.restoreMajorityOfSites()
 	key := drawElement(s.Random, keys...)
 	store.RemovedKey = key
 	s.oracle.Counters["removed_objects"]++
@@ -39,4 +40,23 @@ func (s *simulation) checkMissingObject() {
 		return nil
 	})
 	store.RemovedKey = record.SegmentKey{}
+}
+
+// restoreMajorityOfSites ends an outage of half of the sites, during which no node uses the archive (S7).
+func (s *simulation) restoreMajorityOfSites() {
+	sites, runningSites := map[string]bool{}, map[string]bool{}
+	var stopped []*world.Node
+	for _, member := range s.oracle.GetLatestMap().Nodes {
+		node := s.GetNode(member.ID)
+		if node.IsRunning() {
+			sites[node.Site], runningSites[node.Site] = true, true
+		} else if !s.isDestroyed(node) {
+			sites[node.Site], stopped = true, append(stopped, node)
+		}
+	}
+	if 2*len(runningSites) <= len(sites) {
+		for _, node := range stopped {
+			s.startNode(node)
+		}
+	}
 }
