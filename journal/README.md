@@ -46,6 +46,7 @@ and [where a storm's time goes](storm-time.md).
 - [A longer route is no queue](longer-routes.md)
 - [Getting streams off a slow server](slow-servers.md)
 - [Moves that caused further moves](move-cascades.md)
+- [Lateness that passes, and starved hosts](passing-lateness.md)
 - [Peer transport](transport.md)
 - [Peer links under loss](peer-links.md)
 - [Frames behind BBR's round-trip probe](bbr-probe.md)

@@ -62,7 +62,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1657 | A blocked live log blocks its stream's requests | Fencing a live log also recovers its end. | None |
 | K1658 | A wrong clock cuts a node off | Peers' certificates are checked by the node's own clock. | None |
 | K1659 | `drain` waits for a dead node | The plan of shard moves does not avoid unreachable nodes. | None |
-| K1660 | A moved session gets `overloaded` | Admission counts a session that a late node has shed as new. | None |
+| K1660 | A session that was closed as new gets `overloaded` | Otherwise [an overload would not end](bugs/k1660-closed-session-is-new.md). | None |
 | K1661 | A competing resume takes over 2 s | Rival proposals preempt each other, and each retry backs off. | None |
 | K1662 | A read by time is slow during handoffs | Its lookups are sequential. | None |
 | K1663 | MP4 and `replay.m3u8` start late | Their index needs a scan of the whole range, which MP4 repeats for each `Range`. | None |
@@ -78,7 +78,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1675 | A storm near the CPU limit never ends | A node starts every takeover at once, its peers' replies get no priority, and each retry repeats the work. | None |
 | K1676 | A region's return moves sessions | All deferred repair starts in one second, and ignores the lateness of the nodes that it asks. | None |
 | K1677 | The storm misses 1 s | Detection and two lease rounds take 0.6 s, and a starved standby [adds the rest](storm-time.md). The two regressions are not traced. | None |
-| K1678 | A short lack of CPU time moves many sessions | Moves have no rate limit, and need no evidence that earlier ones helped. | None |
 | K1680 | Playbooks continue after a dead host | `any_errors_fatal` with `serial` does not end the later batches for an unreachable host. | None |
 | K1681 | An interrupted distribution breaks key pairs | `baton init` issues a new key each time, and `copy-files.yaml` replaces the two files separately. | None |
 | K1682 | A distribution installs foreign credentials | `check-cluster-id.yaml` is skipped without the file, and `reloadCredentials` applies files before it checks the ID. | None |

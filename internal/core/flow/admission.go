@@ -46,6 +46,9 @@ func (c *Controller) GetPublishedRate() int64 {
 	return c.publishedRate + int64(c.sessionCount)*StreamOverhead
 }
 
+// GetPublishedBitrate is GetPublishedRate without the StreamOverhead.
+func (c *Controller) GetPublishedBitrate() int64 { return c.publishedRate }
+
 // GetMeanBitrate returns the bytes per second to expect of a new session.
 func (c *Controller) GetMeanBitrate() int64 { return c.publishedRate / int64(max(1, c.sessionCount)) }
 
@@ -95,7 +98,7 @@ func (c *Controller) updateAdmission() {
 	}
 	canMove := !c.HasSmallSessions() && c.CanMoveSessions() // A move keeps the session's admission.
 	for _, s := range c.newSessions[keptCount:] {
-		mayStillMove := canMove && s.lateness < maxMoveLateness
+		mayStillMove := (canMove || s.IsMoving) && s.lateness < maxMoveLateness
 		if !mayStillMove && !c.isBelowMinLimit() {
 			s.Shed()
 		}

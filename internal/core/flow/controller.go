@@ -60,7 +60,8 @@ type Controller struct {
 	hasUplinkQueue bool
 	disk           diskMonitor
 	// received is the growth of the open segments here, whether or not their copies keep up.
-	received rate
+	received   rate
+	timerDelay timerDelay
 	lateness
 	admission
 	retryBudget
@@ -108,6 +109,7 @@ func (c *Controller) runTick(elapsed time.Duration) {
 	c.wakeWaiters()
 	c.links = slices.DeleteFunc(c.links, (*Link).deactivateIfIdle)
 	c.updateDiskLateness()
+	c.timerDelay.addSample(c.env.Now(), elapsed-TickInterval)
 	c.updateLateness(elapsed)
 	c.OnTick()
 	c.updateAdmission()

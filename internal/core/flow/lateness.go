@@ -13,6 +13,8 @@ const (
 	LateSessionThreshold = 350 * time.Millisecond
 	// A node is on time once neither its commits nor its timers have lagged by maxOnTimeDelay for onTimeDuration.
 	maxOnTimeDelay, onTimeDuration = 60 * time.Millisecond, time.Second
+	// maxCaughtUpLateness exceeds the jitter of sessions on hosts that stall briefly.
+	maxCaughtUpLateness = LateThreshold / 2
 	// lateMemory spans the gaps in the lateness of a node that is short of CPU time.
 	lateMemory = 2 * time.Second
 	// A late node keeps keptRatio of the sessions that it can carry, so that those catch up.
@@ -34,6 +36,8 @@ type lateness struct {
 	servedCount float64
 	// sessionGrowth sums that growth since sampledAt.
 	sessionGrowth, sampledAt time.Duration
+	// caughtUpAt is the last sampledAt at which the sessions' lateness was at most maxCaughtUpLateness.
+	caughtUpAt time.Duration
 	// timerLag sums the delays of the ticks, which fade over lateMemory.
 	timerLag                       time.Duration
 	onTimeAt, lateSince, lateUntil time.Duration
@@ -66,6 +70,12 @@ func (c *Controller) GetStarvation() time.Duration {
 		return 0
 	}
 	return min(c.sessions.ages[0], c.timerLag)
+}
+
+// GetLatenessGrowth returns the seconds per second by which most sessions have fallen behind, since they last kept up.
+func (c *Controller) GetLatenessGrowth() float64 {
+	duration := max(TickInterval, c.sampledAt-c.caughtUpAt-TickInterval/2) // They began to between two samples.
+	return min(1, float64(max(0, c.sessions.ages[0]-maxCaughtUpLateness))/float64(duration))
 }
 
 // HasSmallSessions reports that a move costs as much CPU time as several seconds of a session, and so prolongs a shortage of it.
@@ -139,6 +149,9 @@ func (c *Controller) CompleteSamples() {
 	}
 	for _, estimate := range []*lagEstimate{&c.commits, &c.copies, &c.sessions} {
 		estimate.update()
+	}
+	if c.sessions.ages[0] <= maxCaughtUpLateness {
+		c.caughtUpAt = c.sampledAt
 	}
 	c.updateRequiredCopyCount()
 	for _, link := range c.links {

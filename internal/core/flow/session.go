@@ -33,6 +33,8 @@ type Session struct {
 	observer        SessionObserver
 	lateness        time.Duration
 	isNew, isClosed bool
+	// IsMoving says that the encoder was advised to move. Admission then leaves it the time for that.
+	IsMoving bool
 
 	// reportedBitrate is 0 before the first measurement. Both are in bytes per second.
 	bitrate, reportedBitrate int64
@@ -108,8 +110,8 @@ func (s *Session) RecordAck(byteCount int) {
 func (s *Session) RecordTick(lateness time.Duration) {
 	c := s.controller
 	c.sessions.addSample(lateness, int(float64(s.GetBitrate())*TickInterval.Seconds()))
-	growth := lateness - s.lateness
-	if s.isNew && s.bitrate > 0 { // A burst of sessions that all start with a keyframe acks many bytes, but little time.
+	growth := min(lateness-s.lateness, max(TickInterval, c.env.Now()-c.sampledAt)) // A larger step is a backlog that it has brought along.
+	if s.isNew && s.bitrate > 0 {                                                  // A burst of sessions that all start with a keyframe acks many bytes, but little time.
 		growth = TickInterval - time.Duration(float64(s.ackedByteCount)/float64(s.bitrate)*float64(time.Second))
 	}
 	if s.isClosed { // What it still commits shows capacity, but it is no longer counted.

@@ -37,6 +37,9 @@ func (o *Owner) RecordAdvice(advice standby.Advice) {
 	if o.writer != nil {
 		o.writer.SetStandby(advice.Standby)
 	}
+	if o.session != nil {
+		o.session.IsMoving = advice.MoveTo != ""
+	}
 	switch {
 	case advice.IsStalled:
 		o.connection.advice = protocol.CodeNoQuorum

@@ -14,6 +14,8 @@ import (
 const (
 	// maxClockDrift is how much slower than this node an encoder may count its timestamps without becoming late.
 	maxClockDrift = 0.03
+	// A node that causes minInputLateness is not on time, so the encoder's clock or link is the cause on one that is.
+	minInputLateness = 2 * flow.LateSessionThreshold
 	// trailingThresholdFactor lets a copy that delays no commit outlast a short shortage of its node without a roll.
 	trailingThresholdFactor = 7
 )
@@ -26,6 +28,8 @@ type lateness struct {
 	ackedAt, ackedTimestamp, minOffset time.Duration
 	// chunkInterval is the least rise of ackedTimestamp, or 0 for a stream without timestamps.
 	chunkInterval time.Duration
+	// isInputLate says that the timestamps fell behind while the node was on time, and have not caught up.
+	isInputLate bool
 }
 
 // admitSession opens the flow session, unless the node refuses it.
@@ -90,11 +94,24 @@ func (o *Owner) GetLateness() time.Duration {
 		return 0
 	case l.minOffset == math.MaxInt64 && o.hello.State.BytesPerSecond == 0: // Nothing shows yet that the encoder sends.
 		return o.writer.GetUncommittedAge()
-	case l.chunkInterval == 0:
-		return max(o.writer.GetUncommittedAge(), o.service.env.Now()-l.ackedAt-flow.LateThreshold)
 	default:
-		return o.service.env.Now() - l.ackedTimestamp - l.minOffset - l.chunkInterval
+		now := o.service.env.Now()
+		if timestampLateness, isValid := l.measureTimestamps(now, o.service.flow.IsOnTime()); isValid {
+			return timestampLateness
+		}
+		return max(o.writer.GetUncommittedAge(), now-l.ackedAt-l.chunkInterval-flow.LateThreshold)
 	}
+}
+
+// measureTimestamps returns how far the acks are behind the timestamps, and whether this node can be the cause.
+func (l *lateness) measureTimestamps(now time.Duration, isNodeOnTime bool) (delay time.Duration, isValid bool) {
+	if l.chunkInterval == 0 {
+		return 0, false
+	}
+	delay = now - l.ackedTimestamp - l.minOffset - l.chunkInterval
+	hasRecentAck := now-l.ackedAt < l.chunkInterval+flow.LateThreshold // After a pause of the node, isNodeOnTime is outdated.
+	l.isInputLate = l.isInputLate && delay > flow.LateThreshold || delay > minInputLateness && isNodeOnTime && hasRecentAck
+	return delay, !l.isInputLate
 }
 
 func (o *Owner) isCopyLate(node topology.NodeID) bool {

@@ -15,6 +15,8 @@ const (
 	loadPenalty, maxLoadPenalty = 4 * time.Millisecond, 270 * time.Millisecond
 	// pongDelayFactor is the number of round trips in a handoff that meet the delay of the standby's host.
 	pongDelayFactor = 5
+	// timerDelayFactor is the number of events in a handoff that wait for the standby's CPU, one after another.
+	timerDelayFactor = 15
 	// copyPenalty applies to a node that is no replica. It has no tail, and awaits the fences of two others.
 	copyPenalty = 100 * time.Millisecond
 )
@@ -52,7 +54,8 @@ func (s *Service) rankStandby(node topology.NodeID) (rank int) {
 // At its own standby, s counts with at most the mean load. A large session would otherwise find any other node cheaper.
 func (s *Session) estimateCost(node topology.NodeID, replicas []topology.NodeID) time.Duration {
 	service := s.service
-	cost := service.Peers.GetStatus(node).RoundTrip + pongDelayFactor*service.Peers.GetMeanPongDelay(node)
+	status := service.Peers.GetStatus(node)
+	cost := status.RoundTrip + pongDelayFactor*service.Peers.GetMeanPongDelay(node) + timerDelayFactor*status.PeakTimerDelay
 	if len(replicas) > 0 && !slices.Contains(replicas, node) {
 		cost += copyPenalty
 	}

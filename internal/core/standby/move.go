@@ -15,6 +15,8 @@ const (
 	// departureCostDuration is how long a session that has moved still adds to the lateness of this node, by its backlog,
 	// its seal and its takeover.
 	departureCostDuration = time.Second
+	// departureMemory is how long it counts among the sessions that one shortage has moved.
+	departureMemory = 5 * time.Second
 	// returnInterval paces the sessions that a node sends home.
 	returnInterval = 250 * time.Millisecond
 	// returnDelay is how long a session stays on a node before it returns, and how long its target must have been stable.
@@ -25,36 +27,53 @@ const (
 	returnRetryInterval = time.Minute
 )
 
-// shedSessions sends as many late sessions of an outlier away as it has in excess, the latest first. A move adds to
-// the delay of a session, so none leaves a node that catches up quickly.
+// shedSessions sends as many late sessions of an outlier away as it has in excess and its peers.MovePolicy allows, the latest
+// first. A move adds to the delay of a session, so none leaves a node that catches up quickly.
 func (s *Service) shedSessions() {
 	var late []*Session
-	s.departureTimes = slices.DeleteFunc(s.departureTimes, func(at time.Duration) bool { return s.env.Now() >= at+departureCostDuration })
-	excessCount := s.Peers.CountExcessSessions() - len(s.departureTimes)
+	earlierCount, recentCount := s.countDepartures()
+	totalCount := earlierCount + recentCount + s.sessions.Len() - s.readerCount
 	for session := range s.sessions.All() {
 		switch {
 		case session.publisher == nil:
 			session.update()
 		case session.advice.MoveTo != "":
-			excessCount--
+			recentCount++
 		case session.publisher.GetLateness() > flow.LateSessionThreshold:
 			late = append(late, session)
 		}
 	}
+	if len(late) == 0 {
+		return
+	}
 	slices.SortStableFunc(late, func(a, b *Session) int { return cmp.Compare(b.publisher.GetLateness(), a.publisher.GetLateness()) })
-	for _, session := range late[:min(len(late), max(0, excessCount))] {
-		session.adviseMove(session.chooseOnTimeNode())
+	policy, movedCount := s.Peers.GetMovePolicy(earlierCount), earlierCount+recentCount
+	allowedCount := min(s.Peers.CountExcessSessions(), policy.CountPerSecond) - recentCount
+	for _, session := range late[:min(len(late), max(0, allowedCount))] {
+		if session.publisher.GetLateness() < policy.GetMinLateness(float64(movedCount)/float64(totalCount)) {
+			return
+		}
+		session.adviseMove(session.chooseOnTimeNode(), "advised a late session to move")
 		if session.advice.MoveTo != "" {
+			movedCount++
 			session.update()
 		}
 	}
 }
 
-func (s *Session) adviseMove(target topology.NodeID) {
+// countDepartures divides the shed sessions that closed within departureMemory at departureCostDuration.
+func (s *Service) countDepartures() (earlierCount, recentCount int) {
+	s.departureTimes = slices.DeleteFunc(s.departureTimes, func(at time.Duration) bool { return s.env.Now() >= at+departureMemory })
+	earlierCount, _ = slices.BinarySearch(s.departureTimes, s.env.Now()-departureCostDuration)
+	return earlierCount, len(s.departureTimes) - earlierCount
+}
+
+func (s *Session) adviseMove(target topology.NodeID, logMessage string) {
 	s.advice.MoveTo, s.moveAdvisedAt = target, s.service.env.Now()
 	if target != "" {
 		s.service.Peers.AddSession(target, s.publisher.GetBitrate())
 		s.service.env.Metrics.Add(&advisedMoves, 1)
+		s.service.env.Logger.Debug(logMessage, "stream", s.publisher.GetStream(), "target", target, "lateness_ms", s.publisher.GetLateness().Milliseconds())
 	}
 }
 
@@ -68,7 +87,7 @@ func (s *Session) updateReturn() {
 		return
 	}
 	service.nextReturnAt, s.returnAt = now+returnInterval, now+moveTimeout
-	s.adviseMove(service.chooseReturnTarget(s.publisher.GetPreferredNode()))
+	s.adviseMove(service.chooseReturnTarget(s.publisher.GetPreferredNode()), "advised a session to return home")
 	if s.advice.MoveTo != "" {
 		s.returnAt = now + returnRetryInterval
 	}

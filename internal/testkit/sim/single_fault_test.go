@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
@@ -115,11 +114,10 @@ func TestNodeThatReceivesNothingMakesNoOtherNodeAnOutlier(t *testing.T) {
 	}
 }
 
-// The streams that move have timestamps at half of the real speed.
-func TestKnownIssueSlowTimestampsMoveAStreamOffAHealthyNode(t *testing.T) {
-	knownissue.ReportOutcome(t, "K1210")
+// In these seeds, streams of a healthy node have timestamps at half of the real speed.
+func TestSlowTimestampsMoveNoStreamOffAHealthyNode(t *testing.T) {
 	slowDisk := singleFaults[slices.IndexFunc(singleFaults, func(fault singleFault) bool { return fault.name == "slow disk" })]
-	for _, seed := range []uint64{98, 169} {
+	for _, seed := range []uint64{98, 169, 325} {
 		require.NoError(t, recoverViolation(func() { newSingleFaultRun(seed, nil).injectFault(slowDisk) }), "seed %d", seed)
 	}
 }

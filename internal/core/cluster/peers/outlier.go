@@ -16,6 +16,8 @@ const (
 	maxOutlierRatio = 0.25
 	// absorptionTime is how long the rolls and takeovers after a failure can make healthy nodes late.
 	absorptionTime = 3 * time.Second
+	// starvationMargin is half the Status.PeakTimerDelay of an idle host that loses half its CPU time in stalls of up to 100 ms.
+	starvationMargin = 5 * time.Millisecond
 )
 
 var ejections = env.Metric{Name: "baton_ejections_total", Help: "Times that this node found itself or a replica candidate to be an outlier."}
@@ -159,6 +161,7 @@ func (m *Monitor) ReportSilence(node topology.NodeID) {
 	if !found || silent.isSilent() {
 		return
 	}
+	m.recordPresenceChange(silent)
 	silent.silentAt, m.silentPeers = m.env.Now(), append(m.silentPeers, silent)
 	for _, known := range m.peers {
 		if known.Region == silent.Region {
@@ -208,9 +211,17 @@ func (m *Monitor) isDiskSlow(known *peer) bool {
 // IsOutlier reports whether what is late should leave this node.
 func (m *Monitor) IsOutlier() bool { return m.self.status.IsOutlier }
 
-// CountExcessSessions returns how many sessions should leave an outlier: twice its excess, so that the others catch
-// up as fast as they fell behind.
-func (m *Monitor) CountExcessSessions() int { return 2 * m.flow.CountExcessSessions() }
+// isStarved reports that the events of known have recently waited far longer for a CPU than those of most replica candidates.
+func (m *Monitor) isStarved(known *peer) bool {
+	if known.status.PeakTimerDelay <= starvationMargin {
+		return false
+	}
+	fasterCount := 0
+	for _, other := range m.replicaCandidates {
+		fasterCount += countIf(known.status.PeakTimerDelay > 2*other.status.PeakTimerDelay+starvationMargin)
+	}
+	return 2*fasterCount > len(m.replicaCandidates)
+}
 
 // IsHealthy reports whether node takes new work.
 func (m *Monitor) IsHealthy(node topology.NodeID) bool {

@@ -68,7 +68,7 @@ func (m *Monitor) getMoveLimit() int64 {
 }
 
 func (m *Monitor) isSessionTarget(known *peer) bool {
-	return m.getHealth(known) == healthy && !m.isSimilarlyLate(known) && !known.status.WasOutlier
+	return m.getHealth(known) == healthy && !m.isSimilarlyLate(known) && !known.status.WasOutlier && !m.isStarved(known)
 }
 
 // getSessionLoad includes the sessions that this node has sent to known, and that its heartbeats may not show yet.

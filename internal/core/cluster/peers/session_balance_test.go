@@ -57,3 +57,23 @@ func TestStarvedNodeMovesNoSessionToAReplicaCandidateThatHasNotAnsweredSince(t *
 	require.False(t, m.AcceptsSession("b0"))
 	require.True(t, m.AcceptsSession("c0"))
 }
+
+func TestRecentlyStarvedNodeGetsNoSessionOrCopy(t *testing.T) {
+	c := startCluster(4, 2)
+	m := c.monitors["a0"]
+	starved := c.GetNode(topology.NodeID(c.chooseNodes("a0")[1]))
+	for range 30 {
+		starved.Run(func() { c.monitors[starved.ID].flow.RecordGrowth(flow.AssumedBitrate) }) // It keeps the ticks going.
+		starved.Pause()
+		c.RunFor(150 * time.Millisecond)
+		starved.Resume()
+		c.RunFor(10 * time.Millisecond)
+	}
+	c.RunFor(3 * time.Second)
+	require.False(t, m.GetStatus(starved.ID).IsDelayed)
+	require.False(t, m.AcceptsSession(starved.ID))
+	require.NotContains(t, c.chooseNodes("a0"), string(starved.ID))
+
+	c.RunFor(30 * time.Second)
+	require.True(t, m.AcceptsSession(starved.ID))
+}
