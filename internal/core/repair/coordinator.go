@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
@@ -31,8 +32,12 @@ type coordinator struct {
 	// tasks has the streams that are live, changed recently, or need work soon.
 	tasks                               env.OrderedMap[string, *streamTask]
 	localInspections, quorumInspections workQueue[string]
-	repairs                             workQueue[record.SegmentKey]
-	archivals                           workQueue[record.SegmentKey]
+	// degradedStreams await prioritizeDegradedStream, and sealAuditPacer has the jobs of auditNewSeals. A storm makes
+	// both due while its takeovers run.
+	degradedStreams workQueue[string]
+	sealAuditPacer  *peers.Pacer
+	repairs         workQueue[record.SegmentKey]
+	archivals       workQueue[record.SegmentKey]
 	// objectChecks has the archivals of segments that are archived already, which may be all retained ones at once.
 	objectChecks  workQueue[record.SegmentKey]
 	confirmations workQueue[record.SegmentKey]

@@ -9,8 +9,13 @@ import (
 // prioritizeDegradedStream advances the inspection of a stream with a degraded segment, unless an outage is
 // the only cause. An outage degrades thousands of streams while the lease layer serves their takeovers,
 // so those are only audited, and advanced if a segment is down to its last copy.
-func (c *coordinator) prioritizeDegradedStream(task *streamTask) {
+func (c *coordinator) prioritizeDegradedStream(task *streamTask, release func()) {
+	if !task.IsDegraded { // An inspection has started during the wait.
+		c.env.Post(release)
+		return
+	}
 	c.node.Lease.PrefetchStream(task.Stream, task.From, 1, func() {
+		release()
 		latest := c.node.Lease.GetLocalRecord(task.Stream)
 		unmoved := slices.DeleteFunc(slices.Clone(latest.Sealed), func(sealed record.Descriptor) bool {
 			return c.node.Lease.HasLocalDescriptor(task.Stream, sealed.End)

@@ -20,3 +20,5 @@ func IsCopyRequest(message env.Message) bool {
 	request, isTransfer := message.(*transferRequest)
 	return isTransfer && !request.IsCheck
 }
+
+func (s *Service) ReadUptime(done func(int64, error)) { s.uptime.readUpperBound(done) }

@@ -12,7 +12,7 @@ var errNoMajority = errors.New("no majority of the stream's acceptors is reachab
 // jobPacing describes one kind of background job.
 type jobPacing struct {
 	// roundCount is about the number of lease rounds of a job, with its audits.
-	roundCount int
+	roundCount float64
 	// Jobs that are more urgent than firstPriority are not paced.
 	firstPriority int
 }
@@ -22,6 +22,7 @@ var (
 	inspectionPacing   = jobPacing{4, 1}
 	repairPacing       = jobPacing{4, priorityMissingCopy}
 	confirmationPacing = jobPacing{3, 0}
+	sealAuditPacing    = jobPacing{0.25, 0}
 	collectionPacing   = jobPacing{2, 1}
 )
 

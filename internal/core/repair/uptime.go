@@ -17,6 +17,9 @@ const (
 	// A step is 1/uptimeStepDivisor of MaxAge, within these limits. An expiry is up to four steps late.
 	uptimeStepDivisor            = 512
 	minUptimeStep, maxUptimeStep = 500 * time.Millisecond, time.Minute
+	// uptimeReadSpacing, times the number of nodes, separates the reads of one node. Every confirmation needs a read,
+	// so the counter's acceptors would otherwise get those of the whole cluster. They now get 500 per second at most.
+	uptimeReadSpacing = 2 * time.Millisecond
 )
 
 // uptimeValue is one version of the counter, in milliseconds. The next version has Count + Step.
@@ -90,7 +93,7 @@ func (u *uptimeCounter) readValue(done func(uptimeValue, error)) {
 }
 
 func (u *uptimeCounter) startRead() {
-	callers := u.waiting
+	callers, nextReadAt := u.waiting, u.env.Now()+time.Duration(len(u.env.Topology.Map().Nodes))*uptimeReadSpacing
 	u.waiting, u.isReading = nil, true
 	u.readOrCreateValue(func(value uptimeValue, err error) {
 		if err != nil {
@@ -101,10 +104,12 @@ func (u *uptimeCounter) startRead() {
 		for _, done := range callers {
 			done(value, err)
 		}
-		u.isReading = false
-		if len(u.waiting) > 0 {
-			u.startRead()
-		}
+		u.env.AfterElapsed(max(nextReadAt-u.env.Now(), 0), func() {
+			u.isReading = false
+			if len(u.waiting) > 0 {
+				u.startRead()
+			}
+		})
 	})
 }
 

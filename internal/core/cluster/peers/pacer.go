@@ -48,8 +48,8 @@ type pacedJob struct {
 }
 
 // NewPacer returns a Pacer of jobs that cost about roundCount lease rounds each.
-func (m *Monitor) NewPacer(roundCount int) *Pacer {
-	return &Pacer{monitor: m, roundCount: float64(roundCount)}
+func (m *Monitor) NewPacer(roundCount float64) *Pacer {
+	return &Pacer{monitor: m, roundCount: roundCount}
 }
 
 // RunJob runs job after the earlier ones, possibly during this call. The job addresses nodes.
