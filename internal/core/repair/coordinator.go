@@ -3,7 +3,6 @@ package repair
 import (
 	"time"
 
-	"github.com/covey-live/baton/internal/core/cluster/peers"
 	"github.com/covey-live/baton/internal/core/env"
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
@@ -32,10 +31,8 @@ type coordinator struct {
 	// tasks has the streams that are live, changed recently, or need work soon.
 	tasks                               env.OrderedMap[string, *streamTask]
 	localInspections, quorumInspections workQueue[string]
-	// degradedStreams await prioritizeDegradedStream, and sealAuditPacer has the jobs of auditNewSeals. A storm makes
-	// both due while its takeovers run.
+	// degradedStreams await prioritizeDegradedStream, which a storm makes due while its takeovers run.
 	degradedStreams workQueue[string]
-	sealAuditPacer  *peers.Pacer
 	repairs         workQueue[record.SegmentKey]
 	archivals       workQueue[record.SegmentKey]
 	// objectChecks has the archivals of segments that are archived already, which may be all retained ones at once.

@@ -18,12 +18,12 @@ type jobPacing struct {
 }
 
 var (
-	scanPacing         = jobPacing{2, 1}
-	inspectionPacing   = jobPacing{4, 1}
-	repairPacing       = jobPacing{4, priorityMissingCopy}
-	confirmationPacing = jobPacing{3, 0}
-	sealAuditPacing    = jobPacing{0.25, 0}
-	collectionPacing   = jobPacing{2, 1}
+	scanPacing           = jobPacing{2, 1}
+	inspectionPacing     = jobPacing{4, 1}
+	repairPacing         = jobPacing{4, priorityMissingCopy}
+	confirmationPacing   = jobPacing{3, 0}
+	degradedStreamPacing = jobPacing{0.25, 0}
+	collectionPacing     = jobPacing{2, 1}
 )
 
 // openCopyRoundCount lets the scrubber read three open copies per second on a delayed node.

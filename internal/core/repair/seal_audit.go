@@ -14,9 +14,7 @@ func (c *coordinator) auditNewSeals(task *streamTask, latest record.Record) {
 		task.sealAuditEnd = sealed.End
 		now, delay := c.env.Now(), c.getShortDelay() // A third copy that keeps up is complete after half of it.
 		c.env.AfterFunc(roundUp(now+delay/2, delay/2)-now, func() {
-			c.sealAuditPacer.RunJob(listReplicaNodes(sealed.Replicas), func() {
-				c.auditor.auditSegment(task.Stream, sealed, func(audited auditedSegment) { c.countLaggingSeal(task, audited) })
-			})
+			c.auditor.auditSegment(task.Stream, sealed, func(audited auditedSegment) { c.countLaggingSeal(task, audited) })
 		})
 	}
 }
