@@ -12,6 +12,7 @@ The load model counted the messages by type and second, on 120 nodes with 2,400 
 | Lease and repair, in the worst of the 8 s after the return | 34,100 | 10,200 |
 | The same, to the busiest node | 1,906 | 492 |
 | In the worst of the 3 s after the restart | 34,900 | 12,100 |
+| In the worst later second, in which sessions also return home | 22,700 | 21,000 |
 | Reads of the 24 cut-off nodes, which retried their expiries | 10,000 to 19,700 | Under 240 |
 | Their requests for anti-entropy | 615 | Under 240 |
 
@@ -48,7 +49,7 @@ one per run, on a machine with a load average of 70 to 190. Each row adds to the
 
 ## Audits
 
-Only a read of every index entry shows that a copy has no gap, so the first audit still does that. Repair audited each segment about nine times after a storm.
+Only a read of every index entry shows that a copy has no gap, so the first audit still does that. A storm of 3,900 takeovers caused 41,000 lookups, several for each copy.
 The store now remembers the contiguous range for 5 minutes, and forgets it when an entry of the segment is removed. It uses no such range while it knows of any damage. The gain was not profiled.
 
 ## Dials
