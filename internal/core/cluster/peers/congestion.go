@@ -18,3 +18,9 @@ func (m *Monitor) recordDeliveries() {
 		}
 	}
 }
+
+// IsShortageConfirmed is IsShortageGeneral without the case of an isolated site or region, all of whose answering
+// neighbors are late.
+func (m *Monitor) IsShortageConfirmed() bool {
+	return m.IsCongested() || m.env.IsRecovering(absorptionTime)
+}

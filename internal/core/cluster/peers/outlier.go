@@ -148,8 +148,12 @@ func (m *Monitor) updateVerdict(known *peer, mayEject, isMostlyOnTime bool) {
 // detectSilence needs an unanswered ping too, because a lost packet or slow start stops only the lane of the appends.
 func (m *Monitor) detectSilence(known *peer) {
 	link := m.flow.GetLink(known.ID)
-	isSilent := link.GetSilence() > 0 && !m.IsShortageGeneral() && min(link.GetSilence(), m.ProbeNode(known.ID)) > known.status.RoundTrip+flow.LateThreshold
-	if isSilent && link.IsMuchSlower() {
+	if link.GetSilence() == 0 {
+		return
+	}
+	isAlone := link.GetSilence() > known.status.RoundTrip && m.isSilentAlone(known)
+	isSilent := (isAlone || !m.IsShortageGeneral()) && min(link.GetSilence(), m.ProbeNode(known.ID)) > known.status.RoundTrip+flow.LateThreshold
+	if isSilent && (isAlone || link.IsMuchSlower()) {
 		m.eject(&known.ejection)
 		m.ReportSilence(known.ID)
 	}

@@ -1,0 +1,12 @@
+# K1820: slow syncs in one site delayed the roll around a failed route
+
+**Found by** a tester (a model), as a regression from 0.3: acks of 1.5 to 1.7 s.
+
+**Cause.** A third copy trails when its disk turns slow, so only a roll replaces the second. `Monitor.detectSilence` needed the silent link to be three
+times as slow as the others, of which the slow disk was the only one, and no general shortage, which slow disks can cause. The roll then waited for a timeout.
+
+**Fix.** A node is also silent if it alone owes a pong (`Monitor.isSilentAlone`). Pongs wait for no disk.
+
+**Test.** `TestSlowSyncsDoNotDelayTheRollAroundAFailedRoute`: 1.15 to 2.12 s before, 0.72 to 0.85 after.
+
+**Cost.** While a link is silent and its node owes a pong, each neighbor gets a ping every 90 ms.
