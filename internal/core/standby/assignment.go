@@ -88,6 +88,10 @@ func (s *Session) chooseBest(candidates, replicas []topology.NodeID) topology.No
 // review. While commits are late, the client may be about to need it.
 func (s *Session) updateStandby(replicas []topology.NodeID) {
 	service, current, now := s.service, s.advice.Standby, s.service.env.Now()
+	if s.isIsolated() {
+		s.ensureRemoteStandby()
+		return
+	}
 	isUsable := service.canServeClients(current)
 	isReviewDue := now >= max(s.reviewAt, service.nextReplacementAt) && !service.Peers.IsShortageGeneral()
 	if isUsable && (service.rankStandby(current) == 0 && !isReviewDue || s.countStalledTicks() >= lateCommitTicks/2) {

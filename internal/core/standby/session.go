@@ -146,7 +146,7 @@ func isSparse(publisher Publisher) bool {
 // owner can roll, which succeeds even where a takeover would not: after the loss of both other replicas.
 func (s *Session) updateStall() {
 	s.waitTicks++
-	if !s.publisher.IsWaiting() || s.service.Peers.IsShortageGeneral() {
+	if !s.publisher.IsWaiting() || s.service.Peers.IsShortageConfirmed() {
 		s.waitTicks = 0
 	}
 	waitTicks := s.countStalledTicks()

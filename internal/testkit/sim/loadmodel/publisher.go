@@ -184,6 +184,6 @@ func (p *Publisher) handleClose(err error) {
 		if p.isAdmitted {
 			p.closeCount++
 		}
-		p.handleConnectionLoss()
+		p.handleConnectionLoss(code)
 	}
 }

@@ -53,14 +53,19 @@ func (p *Publisher) stopDialing() {
 	p.dials, p.dialed = nil, nil
 }
 
-func (p *Publisher) handleConnectionLoss() {
+// handleConnectionLoss dials the other regions first after no_quorum, as package client does.
+func (p *Publisher) handleConnectionLoss(code protocol.Code) {
 	if p.detector.IsStandbyReady() {
 		p.moveToStandby()
 		return
 	}
 	lost := p.session.node
 	p.stopSupervision()
-	p.dialNearestNodes(lost, p.startDialedSession)
+	nodes := p.listNearestNodes(lost)
+	if index := slices.IndexFunc(nodes, func(node *world.Node) bool { return node.Region != lost.Region }); index > 0 && code == protocol.CodeNoQuorum {
+		nodes = slices.Concat(nodes[index:], nodes[:index])
+	}
+	p.dialInTurn(nodes, p.startDialedSession)
 }
 
 func (p *Publisher) moveToStandby() {
@@ -80,9 +85,12 @@ func (p *Publisher) dialNode(node *world.Node) {
 	p.dialInTurn([]*world.Node{node}, p.startDialedSession)
 }
 
-// dialNearestNodes tries one random node of each site, nearest first.
 func (p *Publisher) dialNearestNodes(excluded *world.Node, onDialed func()) {
-	var nodes []*world.Node
+	p.dialInTurn(p.listNearestNodes(excluded), onDialed)
+}
+
+// listNearestNodes returns one random node of each site, nearest first.
+func (p *Publisher) listNearestNodes(excluded *world.Node) (nodes []*world.Node) {
 	for _, index := range p.cluster.Random.Perm(len(p.cluster.Nodes)) {
 		node := p.cluster.Nodes[index]
 		if node != excluded && !slices.ContainsFunc(nodes, func(other *world.Node) bool { return other.Site == node.Site }) {
@@ -92,7 +100,7 @@ func (p *Publisher) dialNearestNodes(excluded *world.Node, onDialed func()) {
 	slices.SortStableFunc(nodes, func(a, b *world.Node) int {
 		return cmp.Compare(p.cluster.getLatency(p.Home, a), p.cluster.getLatency(p.Home, b))
 	})
-	p.dialInTurn(nodes, onDialed)
+	return nodes
 }
 
 func (p *Publisher) dialInTurn(nodes []*world.Node, onDialed func()) {
