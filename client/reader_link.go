@@ -63,7 +63,7 @@ func (r *Reader) openBody(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.link.CloseOnTimeout(ctx, responseHeaderTimeout+2*r.link.RoundTripTime)()
-	response, err := r.requestData() //nolint:bodyclose // Closing the link releases it.
+	response, err := r.awaitResponse(ctx) //nolint:bodyclose // Closing the link releases it.
 	if err != nil {
 		return err
 	}
