@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
@@ -27,6 +28,7 @@ type fetch struct {
 	// next is the first offset that has not arrived. All waiters wait for it.
 	next    protocol.Offset
 	waiters []*fetchWait
+	addedAt time.Duration
 
 	mode         fetchMode
 	mayUseRelay  bool
@@ -110,7 +112,7 @@ func (st *stream) addFetch(source SegmentRange, isReadAhead, mayUseRelay bool) *
 			source.End = min(source.End, other.next)
 		}
 	}
-	f := &fetch{stream: st, source: source.limitLength(maxFetchBytes), next: source.From, mode: streamedFetch, mayUseRelay: mayUseRelay}
+	f := &fetch{stream: st, source: source.limitLength(maxFetchBytes), next: source.From, mode: streamedFetch, mayUseRelay: mayUseRelay, addedAt: st.env.Now()}
 	if st.isUrgent(source) {
 		f.mode = urgentFetch
 	} else if isReadAhead {

@@ -17,8 +17,8 @@ const (
 	// no replica received, and replaces a dead owner, within the 3 s that readers are promised.
 	stallTimeout = time.Second
 	// isolationTimeout is the time without a chunk or a snapshot after which waiting reads fail, so
-	// that their clients move to another node. It is stallTimeout if heartbeats show the isolation.
-	isolationTimeout = 3 * time.Second
+	// that their clients reach another node within those 3 s. It is stallTimeout if heartbeats show the isolation.
+	isolationTimeout = 2 * time.Second
 )
 
 // follower receives the live chunks of one stream, for all readers on this node and for the nodes
@@ -105,19 +105,36 @@ func (f *follower) handleTick(now time.Duration) {
 }
 
 func (f *follower) handleStall() {
-	st, dependencies := f.stream, f.stream.service.dependencies
+	st := f.stream
 	if !f.isResolving {
 		f.isResolving = true
 		st.snapshotQueries.requestResult(f.handleSnapshot)
 	}
-	if acceptors := st.env.Topology.Map().GetAcceptors(st.name); !dependencies.Peers.IsMajorityReachable(acceptors) {
-		f.failReads(protocol.Errorf(protocol.CodeNoQuorum, "node %s receives no chunk of stream %q, and reaches no majority of its acceptors %v", st.env.Self, st.name, acceptors))
+	err := st.checkQuorum()
+	if err != nil {
+		f.failReads(err)
 	}
 }
 
+// checkQuorum returns an error if no chunks arrive, and heartbeats show no majority of the acceptors.
+func (st *stream) checkQuorum() error {
+	if acceptors := st.env.Topology.Map().GetAcceptors(st.name); !st.isReceiving() && !st.service.dependencies.Peers.IsMajorityReachable(acceptors) {
+		return protocol.Errorf(protocol.CodeNoQuorum, "node %s receives no chunk of stream %q, and reaches no majority of its acceptors %v", st.env.Self, st.name, acceptors)
+	}
+	return nil
+}
+
+// failReads includes those that have waited stallTimeout for a gap behind the live end. A node that receives but
+// cannot send learns of such gaps, and would wait for fetchTimeout.
 func (f *follower) failReads(err error) {
 	for _, waiting := range f.takeWaitingReads() {
 		waiting.done(nil, err)
+	}
+	for _, running := range slices.Clone(f.stream.fetches) {
+		if running.mode == urgentFetch && f.stream.env.Now()-running.addedAt >= stallTimeout {
+			running.stop()
+			running.releaseWaiters(err)
+		}
 	}
 }
 
@@ -127,7 +144,7 @@ func (f *follower) handleSnapshot(_ Snapshot, err error) {
 	case err == nil:
 		f.confirmedAt = now
 		f.wakeReads()
-	case now-f.confirmedAt >= isolationTimeout:
+	case now-f.confirmedAt >= isolationTimeout+f.stream.env.ReplyMargin:
 		f.failReads(err)
 	}
 }

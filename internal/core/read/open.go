@@ -117,6 +117,11 @@ func (st *stream) openFollowingRead(from, broadcastOffset protocol.Offset, done 
 	}
 	// During a handoff the query may wait for the failed owner, while the next one's record is chosen.
 	watchTimer := st.env.AfterFunc(openWatchDelay, func() {
+		err := st.checkQuorum()
+		if err != nil { // The query would fail only after its round's timeout.
+			complete(err)
+			return
+		}
 		cancelWatch = st.service.dependencies.Lease.Watch(st.name, func(chosen record.Record) {
 			latest, _ := st.handleResolvedRecord(chosen, nil)
 			if checkFollowedOffset(st.name, latest, from, broadcastOffset) == nil {

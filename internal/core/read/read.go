@@ -190,7 +190,7 @@ func (r *read) handleFetch(chunks []protocol.Chunk, err error, mayRetry bool) {
 		r.returnChunks(sliceChunks(chunks, r.from, r.getCoveredEnd()))
 	case err == nil:
 		r.advance()
-	case r.hasRetriedFetch || r.wait.isCanceled || !mayRetry:
+	case r.hasRetriedFetch || r.wait.isCanceled || !mayRetry || protocol.GetCode(err) == protocol.CodeNoQuorum:
 		r.done(nil, err)
 	default: // The bytes may have been trimmed, or moved to another segment or other replicas.
 		r.hasRetriedFetch = true

@@ -131,7 +131,17 @@ func addRoute(mux *http.ServeMux, pattern string, handler http.HandlerFunc, para
 }
 
 // NewHTTPServer returns the server of the client listener.
-func (s *Server) NewHTTPServer() *http.Server { return s.newHTTPServer(s.NewHandler()) }
+func (s *Server) NewHTTPServer() *http.Server {
+	return s.newHTTPServer(s.addRegionHeader(s.NewHandler()))
+}
+
+// addRegionHeader lets publishers and readers avoid this region after a refusal with no_quorum.
+func (s *Server) addRegionHeader(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(protocol.RegionHeader, s.Publisher.GetNode().Region)
+		next.ServeHTTP(w, r)
+	})
+}
 
 // NewMetricsServer returns a server for /metrics, /healthz and /readyz, which needs no token.
 func (s *Server) NewMetricsServer() *http.Server {

@@ -25,7 +25,6 @@ func (s *Server) ServeWebSocket(w http.ResponseWriter, r *http.Request, stream s
 	if !offersSubprotocol(r) {
 		return cmp.Or(refusal, errSubprotocol)
 	}
-	w.Header().Set(protocol.RegionHeader, s.Publisher.GetNode().Region)
 	var firstFrame protocol.Frame
 	if refusal == nil {
 		firstFrame, refusal = parsePipelinedFrame(r)
