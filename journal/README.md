@@ -145,6 +145,7 @@ and [where a storm's time goes](storm-time.md).
 ## Measurements
 
 - [Where a storm's time goes](storm-time.md)
+- [Two faults at once](combined-faults.md)
 - [The regional storm](storm.md)
 - [What held the slowest handoffs](handoff-traces.md)
 - [Runs on separate machines](real-machines.md)
