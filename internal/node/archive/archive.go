@@ -48,8 +48,8 @@ type ObjectStore interface {
 	// it may be read again from its start.
 	PutObject(ctx context.Context, name string, content io.Reader, size int64) (isVerified bool, err error)
 	OpenRange(ctx context.Context, name string, position, length int64) (io.ReadCloser, error)
-	// HasObject returns false without an error only if the store itself says that the object does not exist.
-	HasObject(ctx context.Context, name string) (bool, error)
+	// HasObject returns false without an error only if the store itself says that the object does not exist, or has less than minBytes.
+	HasObject(ctx context.Context, name string, minBytes int64) (bool, error)
 	// ReadClusterID returns the cluster ID in the metadata of an object, or "".
 	ReadClusterID(ctx context.Context, name string) (string, error)
 	// DeleteObject succeeds if the object does not exist.
@@ -100,11 +100,11 @@ func (a *Archive) Close() {
 	}
 }
 
-// HasObject implements repair.Archive.
+// HasObject implements repair.Archive. An object that is too short for its segment counts as missing.
 func (a *Archive) HasObject(stream string, sealed record.Descriptor, done func(exists bool, err error)) {
 	name, exists := formatObjectName(stream, sealed), false
 	a.startRequest(a.writeSlots, name, requestTimeout, func(ctx context.Context) (err error) {
-		exists, err = a.store.HasObject(ctx, name)
+		exists, err = a.store.HasObject(ctx, name, preambleBytes+int64(sealed.End-sealed.Start))
 		return err
 	}, func(err error) { done(exists, err) })
 }

@@ -91,10 +91,10 @@ func (s *s3Store) OpenRange(ctx context.Context, name string, position, length i
 
 // HasObject avoids GET for an object that exists, since S3 Intelligent-Tiering counts that as an access.
 // A reply to HEAD has no error document, so only a GET shows that the object is missing.
-func (s *s3Store) HasObject(ctx context.Context, name string) (bool, error) {
-	_, err := s.client.StatObject(ctx, s.bucket, s.getKey(name), minio.StatObjectOptions{})
+func (s *s3Store) HasObject(ctx context.Context, name string, minBytes int64) (bool, error) {
+	stored, err := s.client.StatObject(ctx, s.bucket, s.getKey(name), minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).StatusCode != http.StatusNotFound {
-		return err == nil, err
+		return err == nil && (stored.Size < 0 || stored.Size >= minBytes), err // The size is -1 without Content-Length.
 	}
 	body, err := s.OpenRange(ctx, name, 0, 1)
 	switch {

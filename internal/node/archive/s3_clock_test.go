@@ -48,7 +48,7 @@ func TestNodeWithAWrongClockSignsWithTheClusterTime(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, body.Close())
 		for _, expected := range []bool{true, false} {
-			exists, err := store.HasObject(t.Context(), name)
+			exists, err := store.HasObject(t.Context(), name, 1)
 			require.NoError(t, err)
 			require.Equal(t, expected, exists)
 			require.NoError(t, store.DeleteObject(t.Context(), name))

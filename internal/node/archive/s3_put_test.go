@@ -238,3 +238,16 @@ func TestOnlyNoSuchKeyShowsThatAnObjectIsMissing(t *testing.T) {
 		require.Equal(t, expected.hasError, err != nil, code)
 	}
 }
+
+func TestTruncatedObjectCountsAsMissing(t *testing.T) {
+	sealed := record.Descriptor{Start: 500, End: 1500}
+	completeBytes := layout{start: sealed.Start, end: sealed.End, chunkCount: 1, version: untimedVersion}.countObjectBytes()
+	for _, objectBytes := range []int64{0, 1000, completeBytes} {
+		loop := host.NewLoop()
+		archive := New(openFakeS3(t, fakeS3{object: make([]byte, objectBytes)}, credentials.NewStaticV4("id", "secret", "")), loop, nil)
+		exists, err := host.Await(t.Context(), loop, func(done func(bool, error)) { archive.HasObject("news", sealed, done) })
+		archive.Close()
+		require.NoError(t, err)
+		require.Equal(t, objectBytes == completeBytes, exists, "objectBytes=%d", objectBytes)
+	}
+}
