@@ -65,9 +65,11 @@ func (c *Controller) updateUplink(elapsed time.Duration) {
 		}
 		unqueuedBytes += link.countUnqueuedBytes()
 		if link.requiredLag.isMeasured {
-			queueDelays, latestQueueDelays = append(queueDelays, link.getLastingQueueDelay()), append(latestQueueDelays, link.queueDelays[0])
+			schedulingDelay := link.getSchedulingDelay()
+			queueDelays = append(queueDelays, link.getLastingQueueDelay()-schedulingDelay)
+			latestQueueDelays = append(latestQueueDelays, link.queueDelays[0]-schedulingDelay)
 			networkDelays = append(networkDelays, link.getNetworkQueueDelay())
-			isLagging = isLagging || link.receiverDelay < LateThreshold && link.getLateness() > maxOnTimeDelay+c.foreignQueue.toleratedDelay
+			isLagging = isLagging || link.receiverDelay < LateThreshold && link.getLateness() > maxOnTimeDelay+c.foreignQueue.toleratedDelay+schedulingDelay
 		}
 	}
 	c.updateForeignQueue(getLowerMedian(networkDelays), elapsed)

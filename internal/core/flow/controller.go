@@ -59,6 +59,8 @@ type Controller struct {
 	// hasUplinkQueue stops optional traffic a tick before the ceiling, which ignores the stall of a single tick.
 	hasUplinkQueue bool
 	disk           diskMonitor
+	// schedulingDelay is the highest recent sample of updateSchedulingDelay.
+	schedulingDelay time.Duration
 	// received is the growth of the open segments here, whether or not their copies keep up.
 	received   rate
 	timerDelay timerDelay
@@ -97,6 +99,7 @@ func (c *Controller) scheduleTick() {
 
 func (c *Controller) runTick(elapsed time.Duration) {
 	c.isTicking = false
+	c.updateSchedulingDelay(elapsed)
 	c.disk.update(elapsed)
 	c.received.update(elapsed)
 	for _, link := range c.links {

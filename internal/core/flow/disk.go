@@ -76,7 +76,7 @@ func (c *Controller) CompleteAppend(started DiskAppend) Feedback {
 
 // NewFeedback returns what to tell the sender of a transfer that this node held for holdTime.
 func (c *Controller) NewFeedback(holdTime time.Duration) Feedback {
-	feedback := Feedback{HoldTime: holdTime, DiskDelay: c.disk.queueDelay, DeviceDelay: c.disk.getDeviceDelay(), ReceiverDelay: c.commits.ages[0]}
+	feedback := Feedback{HoldTime: holdTime, DiskDelay: c.disk.queueDelay, DeviceDelay: c.disk.getDeviceDelay(), ReceiverDelay: c.commits.ages[0], SchedulingDelay: c.schedulingDelay}
 	if c.isLateReceiver {
 		feedback.ReceiverDelay = max(feedback.ReceiverDelay, LateThreshold)
 	} else if c.hasLateSender {

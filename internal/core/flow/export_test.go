@@ -11,3 +11,5 @@ func (c *Controller) RecordShortage(sessionCount int) {
 
 // ToleratesForeignQueue reports a running trial.
 func (c *Controller) ToleratesForeignQueue() bool { return c.foreignQueue.toleratedDelay > 0 }
+
+func (l *Link) GetSchedulingDelay() time.Duration { return l.getSchedulingDelay() }

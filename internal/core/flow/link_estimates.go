@@ -10,6 +10,8 @@ type Feedback struct {
 	ReceiverDelay time.Duration
 	// DeviceDelay may be a queue in the receiver's device, or a new latency. Only optional traffic yields to it.
 	DeviceDelay time.Duration
+	// SchedulingDelay is how long a transfer may have waited for the receiver's CPU before HoldTime began.
+	SchedulingDelay time.Duration
 }
 
 // linkEstimates is what a Link has measured.
@@ -18,6 +20,7 @@ type linkEstimates struct {
 	// queueDelays the part of it that sending less would remove. A tick without a completion repeats the last.
 	excessLatencies, queueDelays                         history
 	protocolDelay, receiverDelay, diskDelay, deviceDelay time.Duration
+	receiverSchedulingDelay                              time.Duration
 	// silence counts the ticks for which bytes have been in flight without any completion.
 	silence time.Duration
 	// completedAt is the running time of the latest completion.
@@ -32,7 +35,7 @@ func (l *Link) recordCompletion(transfer Transfer, feedback Feedback) {
 	latency := l.controller.env.Now() - transfer.startedAt
 	l.tickLatency.addSample(latency)
 	l.tickQueueTime.addSample(latency - feedback.HoldTime + feedback.DiskDelay)
-	l.diskDelay, l.deviceDelay = feedback.DiskDelay, feedback.DeviceDelay
+	l.diskDelay, l.deviceDelay, l.receiverSchedulingDelay = feedback.DiskDelay, feedback.DeviceDelay, feedback.SchedulingDelay
 	l.receiverDelay, l.silence, l.load.addedBytes = feedback.ReceiverDelay, 0, l.load.addedBytes+transfer.byteCount
 }
 

@@ -13,7 +13,7 @@ import (
 // Append and AppendAck are sent once per chunk and replica, so they avoid the reflection of CBOR:
 //
 //	Append:    prefix(start, boot, watermark, max sync delay in ms) | chunk...
-//	AppendAck: prefix(status, synced, has readers) | hold time, disk delay and receiver delay in ms
+//	AppendAck: prefix(status, synced, has readers) | hold time, and the disk, receiver, device and scheduling delays in ms
 //	prefix:    name length u8 | stream name | epoch | version | fields, all unsigned varints
 //
 // The version in the transport's handshake covers this layout. A receiver ignores further bytes of an
@@ -93,21 +93,25 @@ func (a *AppendAck) AppendEncoding(buffer []byte) []byte {
 	}
 	return appendPrefix(buffer, a.Key, uint64(a.Status), uint64(a.Synced), hasReaders,
 		uint64(a.Feedback.HoldTime.Milliseconds()), uint64(a.Feedback.DiskDelay.Milliseconds()), uint64(a.Feedback.ReceiverDelay.Milliseconds()),
-		uint64(a.Feedback.DeviceDelay.Milliseconds()))
+		uint64(a.Feedback.DeviceDelay.Milliseconds()), uint64(a.Feedback.SchedulingDelay.Milliseconds()))
 }
 
 // Decode implements env.BinaryMessage.
 func (a *AppendAck) Decode(data []byte) error {
-	var status, hasReaders, holdMilliseconds, diskMilliseconds, receiverMilliseconds, deviceMilliseconds uint64
+	var status, hasReaders, holdMilliseconds, diskMilliseconds, receiverMilliseconds, deviceMilliseconds, schedulingMilliseconds uint64
 	rest, err := decodePrefix(data, &a.Key, &status, (*uint64)(&a.Synced), &hasReaders)
 	if len(rest) > 0 {
-		_, err = decodeUvarints(rest, &holdMilliseconds, &diskMilliseconds, &receiverMilliseconds, &deviceMilliseconds)
+		rest, err = decodeUvarints(rest, &holdMilliseconds, &diskMilliseconds, &receiverMilliseconds, &deviceMilliseconds)
+	}
+	if len(rest) > 0 {
+		_, err = decodeUvarints(rest, &schedulingMilliseconds)
 	}
 	a.Feedback = flow.Feedback{
-		HoldTime:      time.Duration(holdMilliseconds) * time.Millisecond,
-		DiskDelay:     time.Duration(diskMilliseconds) * time.Millisecond,
-		ReceiverDelay: time.Duration(receiverMilliseconds) * time.Millisecond,
-		DeviceDelay:   time.Duration(deviceMilliseconds) * time.Millisecond,
+		HoldTime:        time.Duration(holdMilliseconds) * time.Millisecond,
+		DiskDelay:       time.Duration(diskMilliseconds) * time.Millisecond,
+		ReceiverDelay:   time.Duration(receiverMilliseconds) * time.Millisecond,
+		DeviceDelay:     time.Duration(deviceMilliseconds) * time.Millisecond,
+		SchedulingDelay: time.Duration(schedulingMilliseconds) * time.Millisecond,
 	}
 	a.Status, a.HasReaders = AppendStatus(min(status, uint64(AppendFailed))), hasReaders != 0
 	return err

@@ -34,9 +34,13 @@ func TestDecodeAppendVerifiesPayload(t *testing.T) {
 }
 
 func TestAppendAckHasADeviceDelay(t *testing.T) {
-	ack := AppendAck{Synced: 10, Feedback: flow.Feedback{ReceiverDelay: time.Second, DeviceDelay: 50 * time.Millisecond}}
+	ack := AppendAck{Synced: 10, Feedback: flow.Feedback{ReceiverDelay: time.Second, DeviceDelay: 50 * time.Millisecond, SchedulingDelay: 70 * time.Millisecond}}
 	encoded := ack.AppendEncoding(nil)
 	var decoded AppendAck
 	require.NoError(t, decoded.Decode(encoded))
+	require.Equal(t, ack, decoded)
+
+	require.NoError(t, decoded.Decode(encoded[:len(encoded)-1]), "release 0.4 sends no scheduling delay")
+	ack.Feedback.SchedulingDelay = 0
 	require.Equal(t, ack, decoded)
 }

@@ -1,0 +1,27 @@
+package flow_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/core/flow"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
+)
+
+func TestSchedulingDelayIncludesBothEndsAndIsLimitedInBytes(t *testing.T) {
+	simulated := world.New(world.Config{Seed: 1, Map: world.NewMap(2, 1, 1), OnStart: func(*world.Node) {}})
+	sender := simulated.Nodes[0]
+	controller := flow.NewController(sender.Env, sender.Registers, flow.Options{GetBatchInterval: func() time.Duration { return 40 * time.Millisecond }})
+	link := controller.GetLink(simulated.Nodes[1].ID)
+	sender.Run(func() {
+		link.Complete(link.Start(flow.PriorityOptional, 1000), flow.Feedback{SchedulingDelay: 70 * time.Millisecond})
+	})
+	simulated.RunFor(3 * flow.TickInterval)
+	require.Equal(t, 30*time.Millisecond, controller.NewFeedback(0).SchedulingDelay, "the stretch of the batch interval")
+	require.Equal(t, 100*time.Millisecond, link.GetSchedulingDelay())
+
+	controller.OpenSession(67*flow.AssumedBitrate, false, nil)
+	require.Equal(t, 21*time.Millisecond, link.GetSchedulingDelay().Round(time.Millisecond), "67 video streams may fill the link")
+}
