@@ -24,6 +24,11 @@ func (c *ceiling) hasCapacity(inFlightBytes int) bool {
 	return c.limitBytes == 0 || float64(inFlightBytes) < c.allowedBytes
 }
 
+// isLimiting reports a queue within ceilingDoublingTime.
+func (c *ceiling) isLimiting(now time.Duration) bool {
+	return c.limitBytes > 0 && now < c.queuedAt+ceilingDoublingTime
+}
+
 func (c *ceiling) update(now time.Duration, isQueued bool, unqueuedBytes float64) {
 	if isQueued {
 		c.limitBytes, c.queuedAt = max(fairnessBytes, (1-slackRatio)*unqueuedBytes), now
@@ -65,7 +70,7 @@ func (c *Controller) updateUplink(elapsed time.Duration) {
 		}
 		unqueuedBytes += link.countUnqueuedBytes()
 		if link.requiredLag.isMeasured {
-			schedulingDelay := link.getSchedulingDelay()
+			schedulingDelay := link.getOptionalSchedulingDelay()
 			queueDelays = append(queueDelays, link.getLastingQueueDelay()-schedulingDelay)
 			latestQueueDelays = append(latestQueueDelays, link.queueDelays[0]-schedulingDelay)
 			networkDelays = append(networkDelays, link.getNetworkQueueDelay())

@@ -50,6 +50,7 @@ func TestThirdCopiesTrailOnASlowUplinkAndCatchUpWithoutRepair(t *testing.T) {
 	require.Less(t, c.getMeanCopyLag(), 200*time.Millisecond)
 	require.Less(t, c.streams[10:].getMaxAckDelay(), time.Second)
 	require.NoError(t, c.engines[c.Nodes[0]].Flow.CheckAdmission(false))
+	require.Zero(t, c.GetCounter("baton_segment_rolls_total"), "a healthy replica was taken for the cause")
 	require.Zero(t, c.GetCounter("baton_unsent_copy_bytes_total"))
 }
 

@@ -16,6 +16,8 @@ const (
 	foreignQueueTimeout = 10 * time.Second
 	// The backoff quadruples with each trial that ends before the third copies have caught up.
 	minTrialBackoff, maxTrialBackoff = 2 * time.Second, 2 * time.Minute
+	// trialDrainTime covers the backlog of required copies that a failed trial leaves.
+	trialDrainTime = time.Second
 )
 
 // foreignQueue detects a queue that other traffic keeps on the uplink, to which third copies would yield forever. A queue that
@@ -33,6 +35,8 @@ type foreignQueue struct {
 	// observedAt is the last tick with a queue.
 	observedAt           time.Duration
 	nextTrialAt, backoff time.Duration
+	// drainedAt is when the queue of the last failed trial has drained. Until then, no receiver is taken for the cause of lateness.
+	drainedAt time.Duration
 }
 
 // updateForeignQueue takes the median queue of the required copies, without that of their disks.
@@ -58,7 +62,7 @@ func (c *Controller) updateForeignQueue(networkDelay, elapsed time.Duration) {
 	case networkDelay > minQueueDelay+trialDelay, c.commits.ages[0] > networkDelay+maxCommitDelay: // The node lacks capacity.
 		if q.toleratedDelay > 0 {
 			q.backoff = min(max(minTrialBackoff, 4*q.backoff), maxTrialBackoff)
-			q.nextTrialAt = now + q.backoff
+			q.nextTrialAt, q.drainedAt = now+q.backoff, now+trialDrainTime
 		}
 		q.toleratedDelay, q.meanDelay = 0, 0
 	case now > q.observedAt+foreignQueueTimeout:
@@ -73,7 +77,7 @@ func (l *Link) getForeignDelay() time.Duration {
 	if !l.isOutbound() {
 		return 0
 	}
-	return min(l.controller.foreignQueue.toleratedDelay+l.getSchedulingDelay(), l.getNetworkQueueDelay())
+	return min(l.controller.foreignQueue.toleratedDelay+l.getOptionalSchedulingDelay(), l.getNetworkQueueDelay())
 }
 
 func (l *Link) getNetworkQueueDelay() time.Duration { return max(0, l.queueDelays[0]-l.diskDelay) }

@@ -34,13 +34,16 @@ func (c *Controller) JudgeLink(node topology.NodeID) Verdict {
 		return VerdictNone
 	}
 	lag := l.requiredLag.ages.getStanding()
-	if !l.pacer.isPacing && !c.disk.pacer.isPacing { // Paced copies trail by this node's choice.
+	isUplinkFull := c.IsTrailing() && c.uplink.isLimiting(c.env.Now())
+	if !l.pacer.isPacing && !c.disk.pacer.isPacing && !isUplinkFull { // Otherwise the copies trail by this node's choice.
 		lag = max(lag, l.optionalLag.ages.getStanding())
 	}
 	lag -= l.getRoundTrip() + l.protocolDelay
 	switch {
 	case lag > LateThreshold && l.IsMuchSlower():
 		return VerdictOutlier
+	case c.env.Now() < c.foreignQueue.drainedAt:
+		return VerdictOnTime
 	case l.getLateness() > LateThreshold && (node == c.env.Self || slices.ContainsFunc(c.links, (*Link).isAcknowledging)): // Otherwise this node may receive nothing.
 		return VerdictLate
 	default:
