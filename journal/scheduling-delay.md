@@ -9,7 +9,7 @@ which need a second to recover, and the next stall came sooner. Takeovers then w
 ## Choice
 
 Each node keeps the highest recent delay of its own tick, plus the stretch of its interval, and sends that with each ack. The windows and ceilings of a link ignore the sum of both ends, up to 200 ms,
-and up to the time in which the node's sessions publish 1 MiB. A receiver that is late still stops third copies. So does a backlog of the node's own sessions beyond that delay: without this rule, a node with 80% of the CPU time that it needs moved 22 of 40 sessions. Release 0.4 ignores the field, and counts as 0.
+and up to the time in which the node's sessions publish 1 MiB. A receiver that is late still stops third copies. Release 0.4 ignores the field, and counts as 0.
 
 ## Options
 
@@ -25,6 +25,9 @@ The model has 30 nodes with 67 streams of 600 kbps on 15 hosts, which stall thei
 | Bound: required windows that never shrink | 84; 291 | 14 | 1.04 | 1,640 | 828 | 3.4% |
 
 **The moved streams gain little here,** although they write no tail: the model's slowest wait for round trips on the worst hosts. That was the wrong guess.
+
+A rule that third copies ignore nothing while the node's sessions have a backlog came with the fix of K1801, and left in the next change of this file. It let a node with 80% of its CPU time keep more
+sessions, but the later rules for moves do that too. On stalling hosts it raised the others' p99 from 863 to 1,003 ms, and the handoffs from 1.04 to 1.10.
 
 The limit in bytes is for links that are really full. These are 5 seeds of 15 such hosts with 67 streams of 6 Mbps, and uplinks of 1.2 times their need:
 

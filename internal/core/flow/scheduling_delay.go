@@ -22,20 +22,10 @@ func (l *Link) getSchedulingDelay() time.Duration {
 	return min(c.schedulingDelay+l.receiverSchedulingDelay, LateThreshold, time.Second*maxSchedulingBytes/time.Duration(max(1, c.publishedRate)))
 }
 
-// getOptionalSchedulingDelay is 0 while most sessions are further behind than that delay explains. The node then lacks
-// CPU time, of which third copies take a part.
-func (l *Link) getOptionalSchedulingDelay() time.Duration {
-	delay := l.getSchedulingDelay()
-	if l.controller.sessions.ages.getStanding() > delay+minQueueDelay {
-		return 0
-	}
-	return delay
-}
-
 // getReceiverDelay returns the lateness of the receiver to which optional traffic yields. That of a late one counts in full.
 func (l *Link) getReceiverDelay() time.Duration {
 	if l.receiverDelay >= LateThreshold {
 		return l.receiverDelay
 	}
-	return max(0, l.receiverDelay-l.getOptionalSchedulingDelay())
+	return max(0, l.receiverDelay-l.getSchedulingDelay())
 }
