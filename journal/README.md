@@ -49,6 +49,7 @@ and [where a storm's time goes](storm-time.md).
 - [Lateness that passes, and starved hosts](passing-lateness.md)
 - [Peer transport](transport.md)
 - [Peer links under loss](peer-links.md)
+- [What a recovery costs](background-pacing.md)
 - [Frames behind BBR's round-trip probe](bbr-probe.md)
 - [Sealed records between nodes](sealed-records.md)
 - [The boot of 600 nodes, and the redials after an outage](boot-time.md)
