@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	// maxSubmittedBytes bounds the events that no goroutine waits for. It is 20 ms of input at 3 Gbit/s.
+	// maxSubmittedBytes is 20 ms of input at 3 Gbit/s.
 	maxSubmittedBytes = 8 << 20
+	// maxInputCount events take about 5 ms. The loop is one goroutine among the readers of thousands
+	// of clients, and gets the CPU time that it needs only if they wait for it.
+	maxInputCount = 256
 	// maxCallerDuration is how long a caller runs the events of others, before it leaves them to a new goroutine.
 	maxCallerDuration = 500 * time.Microsecond
 )
@@ -26,7 +29,7 @@ const (
 // which saves a thread wake-up. Any other enters an eventqueue.Queue, which the goroutine of the
 // current event runs next: a busy loop never waits for the Go scheduler. See journal/event-queue.md.
 //
-// Run, RunNew, Submit, Stop and Await are for callers outside an event. Defer and the
+// Run, RunNew, Submit, SubmitInput, Stop and Await are for callers outside an event. Defer and the
 // env.Scheduler methods AfterFunc and Post are for callers inside one.
 type Loop struct {
 	origin time.Time
@@ -35,8 +38,9 @@ type Loop struct {
 	mutex sync.Mutex
 	queue eventqueue.Queue[queuedEvent]
 	// isRunning is set while a goroutine has the right to run events.
-	isRunning      bool
-	submittedBytes int
+	isRunning bool
+	// These are what remains of maxSubmittedBytes and maxInputCount.
+	availableBytes, availableInputCount int
 
 	// The rest belongs to that goroutine.
 	posted    []func()
@@ -45,15 +49,18 @@ type Loop struct {
 	isStopped bool
 }
 
-// queuedEvent has either a caller that waits for done, or a byteCount in Loop.submittedBytes.
+// queuedEvent has either a caller that waits for done, or holds cost units of *quota.
 type queuedEvent struct {
-	run       func()
-	done      chan struct{}
-	byteCount int
+	run   func()
+	done  chan struct{}
+	quota *int
+	cost  int
 }
 
 // NewLoop returns a loop whose monotonic clock starts at 0.
-func NewLoop() *Loop { return &Loop{origin: time.Now()} }
+func NewLoop() *Loop {
+	return &Loop{origin: time.Now(), availableBytes: maxSubmittedBytes, availableInputCount: maxInputCount}
+}
 
 // Run returns once event, which continues work in progress, and everything that it posts have run. They may
 // run on another goroutine. After Stop it does nothing.
@@ -63,9 +70,14 @@ func (l *Loop) Run(event func()) { l.addEvent(eventqueue.PriorityInProgress, que
 func (l *Loop) RunNew(event func()) { l.addEvent(eventqueue.PriorityNew, queuedEvent{run: event}) }
 
 // Submit is like Run, but waits for a busy loop only beyond maxSubmittedBytes. event retains byteCount bytes,
-// and precedes the events of later calls of Run and Submit.
+// and precedes the events of later calls.
 func (l *Loop) Submit(byteCount int, event func()) {
-	l.addEvent(eventqueue.PriorityInProgress, queuedEvent{run: event, byteCount: env.QueueOverheadBytes + byteCount})
+	l.addEvent(eventqueue.PriorityInProgress, queuedEvent{run: event, quota: &l.availableBytes, cost: env.QueueOverheadBytes + byteCount})
+}
+
+// SubmitInput is like Submit for a frame of a client, and waits beyond maxInputCount.
+func (l *Loop) SubmitInput(event func()) {
+	l.addEvent(eventqueue.PriorityInProgress, queuedEvent{run: event, quota: &l.availableInputCount, cost: 1})
 }
 
 func (l *Loop) addEvent(priority eventqueue.Priority, event queuedEvent) {
@@ -78,10 +90,11 @@ func (l *Loop) addEvent(priority eventqueue.Priority, event queuedEvent) {
 		l.runQueue(maxCallerDuration)
 		return
 	}
-	if event.byteCount == 0 || l.submittedBytes+event.byteCount > maxSubmittedBytes {
-		event.done, event.byteCount = make(chan struct{}), 0
+	if event.quota == nil || *event.quota < event.cost {
+		event.done = make(chan struct{})
+	} else {
+		*event.quota -= event.cost
 	}
-	l.submittedBytes += event.byteCount
 	l.queue.Push(priority, event)
 	l.mutex.Unlock()
 	if !wasRunning {
@@ -130,7 +143,9 @@ func (l *Loop) takeEvent() (next queuedEvent, found bool) {
 	found = !l.isRunning && l.queue.Len() > 0
 	if found {
 		l.isRunning, next = true, l.queue.Pop()
-		l.submittedBytes -= next.byteCount
+		if next.done == nil {
+			*next.quota += next.cost
+		}
 	}
 	l.mutex.Unlock()
 	return next, found
