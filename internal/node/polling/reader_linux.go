@@ -2,6 +2,7 @@ package polling
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ const (
 	stageDuration = 3 * time.Millisecond
 	// minSampleDuration is how long a stage runs before its progress predicts its duration.
 	minSampleDuration = stageDuration / 4
-	// A reader that has run for slowReaderDuration gets a goroutine during slowReaderPenalty.
+	// A reader that has run for slowReaderDuration is expected to block during slowReaderPenalty.
 	slowReaderDuration = 5 * time.Millisecond
 	slowReaderPenalty  = 5 * time.Second
 )
@@ -24,6 +25,9 @@ type reader struct {
 	// resume runs it until it has consumed all input. It does nothing once the coroutine has returned.
 	resume    func()
 	slowUntil time.Time
+
+	// isCarried is set while a new stage lists the reader. The poller's mutex guards it.
+	isCarried bool
 }
 
 // runAndUnlock requires the mutex.
@@ -38,23 +42,25 @@ func (r *reader) runAndUnlock(startTime time.Time) {
 // stage shares a list of readers among the goroutine of a tick and its workers.
 type stage struct {
 	readers []*reader
-	// isBehind gives each reader a goroutine, because any number of them may block.
+	// isBehind says that any reader may block.
 	isBehind  bool
 	nextIndex atomic.Int64
+	// hasSpareWorker is set from the go statement of startSpareWorker until that goroutine runs.
+	hasSpareWorker atomic.Bool
 	// goroutineCount includes that of the tick. finished is closed when it reaches 0.
 	goroutineCount atomic.Int32
 	finished       chan struct{}
 }
 
 // runReaders adds workers only if it would otherwise exceed stageDuration, and waits for them at most as long again.
-func runReaders(readers []*reader, isBehind bool) {
-	if len(readers) == 0 {
+func (s *stage) runReaders() {
+	if len(s.readers) == 0 {
 		return
 	}
-	s := &stage{readers: readers, isBehind: isBehind, finished: make(chan struct{})}
+	s.finished = make(chan struct{})
 	s.goroutineCount.Store(1)
 	startTime, workerCount := time.Now(), 0
-	for runCount := 1; s.runNextReader(); runCount++ {
+	for runCount := 1; s.runNextReader(false); runCount++ {
 		for s.needsWorker(time.Since(startTime), runCount, workerCount) {
 			workerCount++
 			s.startGoroutine(s.runWorker)
@@ -80,12 +86,13 @@ func (s *stage) needsWorker(elapsed time.Duration, runCount, workerCount int) bo
 }
 
 func (s *stage) runWorker() {
-	for s.runNextReader() {
+	for s.runNextReader(true) {
 	}
 }
 
-// runNextReader reports whether a reader was left. It skips one that is running already.
-func (s *stage) runNextReader() bool {
+// runNextReader reports whether its caller must continue. It skips a reader that is running already.
+// The tick's own goroutine leaves one that may block, and all later ones, to a worker.
+func (s *stage) runNextReader(isWorker bool) bool {
 	index := int(s.nextIndex.Add(1)) - 1
 	if index >= len(s.readers) {
 		return false
@@ -93,12 +100,52 @@ func (s *stage) runNextReader() bool {
 	next, now := s.readers[index], time.Now()
 	switch {
 	case !next.mutex.TryLock():
-	case s.isBehind || now.Before(next.slowUntil):
-		s.startGoroutine(func() { next.runAndUnlock(time.Now()) })
-	default:
+	case !s.isBehind && !now.Before(next.slowUntil):
 		next.runAndUnlock(now)
+	case isWorker:
+		s.startSpareWorker()
+		next.runAndUnlock(now)
+	default:
+		s.startGoroutine(func() {
+			s.startSpareWorker()
+			next.runAndUnlock(time.Now())
+			s.runWorker()
+		})
+		return false
 	}
 	return true
+}
+
+// startSpareWorker ensures that the stage continues if the caller blocks. A goroutine for each reader would
+// do that too, but on a saturated host the event loop would wait behind thousands of them in Go's run queue.
+func (s *stage) startSpareWorker() {
+	if !s.hasRemainingReaders() {
+		return
+	}
+	hadSpareWorker := s.hasSpareWorker.Swap(true)
+	if !hadSpareWorker {
+		s.startGoroutine(func() {
+			s.hasSpareWorker.Store(false)
+			s.runWorker()
+		})
+	}
+}
+
+func (s *stage) hasRemainingReaders() bool { return int(s.nextIndex.Load()) < len(s.readers) }
+
+// takeRemainingReaders ends the stage, and returns the readers that it has not started, followed by the others of readable.
+// It requires the poller's mutex.
+func (s *stage) takeRemainingReaders(readable []*reader) []*reader {
+	count := int64(len(s.readers))
+	remaining := s.readers[min(s.nextIndex.Swap(count), count):]
+	for _, carried := range remaining {
+		carried.isCarried = true
+	}
+	readable = slices.DeleteFunc(readable, func(listed *reader) bool { return listed.isCarried })
+	for _, carried := range remaining {
+		carried.isCarried = false
+	}
+	return slices.Insert(readable, 0, remaining...)
 }
 
 func (s *stage) startGoroutine(task func()) {
