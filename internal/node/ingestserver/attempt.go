@@ -66,28 +66,32 @@ func (a *attempt) addConnection(number uint32, sender *frameSender) (*attemptCon
 	a.statusMutex.Lock()
 	defer a.statusMutex.Unlock()
 	added := &attemptConnection{attempt: a, sender: sender, progress: protocol.ConnectionProgress{Connection: number}, activeAt: time.Now()}
-	status, err := a.insertConnection(added)
+	status, earlierConnections, err := a.insertConnection(added)
 	if err != nil {
 		return nil, err
+	}
+	for _, earlier := range earlierConnections { // The encoder would otherwise give up those whose heartbeats are merely late.
+		earlier.sender.sendReceipt()
 	}
 	sender.attach(added, number != 0, status)
 	return added, nil
 }
 
-func (a *attempt) insertConnection(added *attemptConnection) (publish.Status, error) {
+func (a *attempt) insertConnection(added *attemptConnection) (_ publish.Status, earlier []*attemptConnection, _ error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.status.IsClosed {
-		return a.status, errAttemptClosed
+		return a.status, nil, errAttemptClosed
 	}
 	if slices.ContainsFunc(a.connections, func(c *attemptConnection) bool { return c.progress.Connection == added.progress.Connection }) {
-		return a.status, protocol.Errorf(protocol.CodeBadRequest, "the attempt already has connection=%d", added.progress.Connection)
+		return a.status, nil, protocol.Errorf(protocol.CodeBadRequest, "the attempt already has connection=%d", added.progress.Connection)
 	}
 	if len(a.connections) == protocol.MaxAttemptConnections {
 		a.removeConnection(slices.MinFunc(a.connections, func(x, y *attemptConnection) int { return x.activeAt.Compare(y.activeAt) }))
 	}
-	a.connections, a.hasJoins = append(slices.Clip(a.connections), added), added.progress.Connection != 0
-	return a.status, nil
+	earlier = slices.Clip(a.connections)
+	a.connections, a.hasJoins = append(earlier, added), added.progress.Connection != 0
+	return a.status, earlier, nil
 }
 
 // removeConnection requires the mutex. It copies connections, which sendStatus reads without it.
