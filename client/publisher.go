@@ -100,6 +100,8 @@ type Publisher struct {
 	activeAt           time.Time
 	// wasSessionRefused makes later sessions wait for a quorum read.
 	wasSessionRefused bool
+	// isSparse is that of the latest Advice. It outlasts an attempt, because the next node is busiest before its first Advice.
+	isSparse bool
 	// wasRedirected lasts until the next Resume, so that a start follows at most one redirect.
 	wasRedirected bool
 	// stalledSince is zero while the Publisher is connected and waits for nothing.

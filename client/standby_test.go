@@ -59,3 +59,17 @@ func TestStandbyIsReplacedOnlyIfAnOutageHasCutItOff(t *testing.T) {
 		})
 	}
 }
+
+// Thousands of sparse streams can move to one standby at once, and each dial would delay all their Hellos.
+func TestSparseStreamDoesNotRedialAStandbyThatAnswersItsHelloLate(t *testing.T) {
+	runWithFakeCluster(t, 2, func(t *testing.T, cluster *fakeCluster) {
+		commitText(t, cluster.startPublisher(PublisherOptions{}), "a")
+		cluster.nodes[0].broadcastFrame(&protocol.Advice{Standby: fakeStandbyURL, IsSparse: true})
+		time.Sleep(2*standbyDelay + 2*fakeRoundTrip)
+		cluster.nodes[1].broadcastFrame(&protocol.Notice{Owner: protocol.OwnerAlive})
+		cluster.runLocked(func() { cluster.nodes[1].mode = modePaused })
+		cluster.nodes[0].broadcastFrame(&protocol.Advice{Standby: fakeStandbyURL, IsSparse: true, MoveTo: fakeStandbyURL})
+		time.Sleep(600 * time.Millisecond)
+		require.Equal(t, 1, listDialCounts(cluster)[1])
+	})
+}

@@ -121,6 +121,22 @@ func TestSubmitWaitsBeyondItsLimit(t *testing.T) {
 	})
 }
 
+func TestInputOfClientsWaitsLongBeforeThatOfPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, runCount := NewLoop(), 0
+		unblock := blockLoop(loop)
+		go func() {
+			for range 2 * maxInputCount {
+				loop.SubmitInput(func() { runCount++ })
+			}
+		}()
+		require.Equal(t, maxInputCount+1, countQueuedEvents(loop))
+		loop.Submit(0, func() {})
+		unblock()
+		require.Equal(t, 2*maxInputCount, runCount)
+	})
+}
+
 func TestCallerReturnsWhileLoopStaysBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := NewLoop()

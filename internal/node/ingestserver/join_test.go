@@ -9,6 +9,7 @@ import (
 	"github.com/covey-live/baton/internal/core/ingest"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/publish"
+	"github.com/covey-live/baton/protocol"
 )
 
 // Otherwise the encoder's frames stay unread, and each Join that it dials in return is refused with lease_lost.
@@ -26,4 +27,21 @@ func TestAttemptIsListedWhileTheLoopIsBusy(t *testing.T) {
 		go receiver.connection.Close(nil) // The service has no engine for the takeover.
 		synctest.Wait()
 	})
+}
+
+// An encoder that hears only its new connection closes the first, and before Resume that discards the takeover.
+func TestJoinIsAnsweredOnEarlierConnectionsFirst(t *testing.T) {
+	first, joined := make(chan protocol.Frame, 1), make(chan protocol.Frame)
+	a := newAttempt(nil, 0)
+	_, err := a.addConnection(0, &frameSender{socket: channelSocket{frames: first}})
+	require.NoError(t, err)
+	go func() {
+		_, _ = a.addConnection(1, &frameSender{socket: channelSocket{frames: joined}})
+		close(joined)
+	}()
+	<-joined
+	require.Len(t, first, 1)
+	require.IsType(t, &protocol.Receipt{}, <-first)
+	for range joined {
+	}
 }
