@@ -17,6 +17,7 @@ import (
 	"github.com/covey-live/baton/internal/node/playout"
 	"github.com/covey-live/baton/internal/node/publish"
 	"github.com/covey-live/baton/internal/node/tcpsocket"
+	"github.com/covey-live/baton/internal/serverkit/connlimit"
 	"github.com/covey-live/baton/internal/serverkit/proxy"
 	"github.com/covey-live/baton/protocol"
 )
@@ -33,7 +34,7 @@ func (n *node) startAPI() error {
 	if err != nil {
 		return err
 	}
-	listener = n.poller.WrapListener(listener)
+	listener = n.poller.WrapListener(connlimit.PaceListener(listener, n.loop.GetDelay))
 	listener = n.limitListener(n.proxyProtocolSources.WrapListener(listener), !n.settings.Client.PlainHTTP)
 	n.publisher = publish.New(publish.Config{Loop: n.loop, Engine: n.engine, Registerer: n.registry})
 	n.addCleanup(n.publisher.Close)

@@ -36,6 +36,14 @@ func (q *Queue[T]) Push(priority Priority, event T) {
 	q.events[priority] = append(q.events[priority], event)
 }
 
+// Peek returns the oldest event of priority.
+func (q *Queue[T]) Peek(priority Priority) (event T, found bool) {
+	if len(q.events[priority]) == 0 {
+		return event, false
+	}
+	return q.events[priority][0], true
+}
+
 // Pop removes the next event. The queue must not be empty.
 func (q *Queue[T]) Pop() (event T) {
 	events := &q.events[PriorityInProgress]

@@ -51,10 +51,11 @@ type Loop struct {
 
 // queuedEvent has either a caller that waits for done, or holds cost units of *quota.
 type queuedEvent struct {
-	run   func()
-	done  chan struct{}
-	quota *int
-	cost  int
+	run      func()
+	done     chan struct{}
+	quota    *int
+	cost     int
+	queuedAt time.Duration
 }
 
 // NewLoop returns a loop whose monotonic clock starts at 0.
@@ -75,7 +76,7 @@ func (l *Loop) Submit(byteCount int, event func()) {
 	l.addEvent(eventqueue.PriorityInProgress, queuedEvent{run: event, quota: &l.availableBytes, cost: env.QueueOverheadBytes + byteCount})
 }
 
-// SubmitInput is like Submit for a frame of a client, and waits beyond maxInputCount.
+// SubmitInput is like Submit for a chunk of a client, and waits beyond maxInputCount.
 func (l *Loop) SubmitInput(event func()) {
 	l.addEvent(eventqueue.PriorityInProgress, queuedEvent{run: event, quota: &l.availableInputCount, cost: 1})
 }
@@ -95,6 +96,7 @@ func (l *Loop) addEvent(priority eventqueue.Priority, event queuedEvent) {
 	} else {
 		*event.quota -= event.cost
 	}
+	event.queuedAt = l.Now()
 	l.queue.Push(priority, event)
 	l.mutex.Unlock()
 	if !wasRunning {
@@ -169,6 +171,16 @@ func (l *Loop) runEvent(event func()) {
 	}
 	clear(l.posted)
 	l.posted = l.posted[:0]
+}
+
+// GetDelay returns for how long the oldest queued event of work in progress has waited, or 0.
+func (l *Loop) GetDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if oldest, found := l.queue.Peek(eventqueue.PriorityInProgress); found {
+		return l.Now() - oldest.queuedAt
+	}
+	return 0
 }
 
 // Defer runs task, which must not block, on the goroutine of the current event once other events

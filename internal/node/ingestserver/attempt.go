@@ -89,8 +89,8 @@ func (a *attempt) insertConnection(added *attemptConnection) (_ publish.Status, 
 	if len(a.connections) == protocol.MaxAttemptConnections {
 		a.removeConnection(slices.MinFunc(a.connections, func(x, y *attemptConnection) int { return x.activeAt.Compare(y.activeAt) }))
 	}
-	earlier = slices.Clip(a.connections)
-	a.connections, a.hasJoins = append(earlier, added), added.progress.Connection != 0
+	earlier = a.connections
+	a.connections, a.hasJoins = append(slices.Clip(a.connections), added), added.progress.Connection != 0
 	return a.status, earlier, nil
 }
 

@@ -19,8 +19,8 @@ type standbyState struct {
 }
 
 // Watch makes the connection idle: it gets no heartbeats, and Status.Notice follows the owner that
-// request names, if any.
-func (c *Connection) Watch(request protocol.Watch) (err error) {
+// request names, if any. An invalid owner closes the connection. Watch does not wait for the loop, because a Hello may follow.
+func (c *Connection) Watch(request protocol.Watch) error {
 	s := c.service
 	s.mutex.Lock()
 	c.isIdle = true
@@ -32,7 +32,8 @@ func (c *Connection) Watch(request protocol.Watch) (err error) {
 	if request.Node == "" {
 		return nil
 	}
-	s.loop.Run(func() {
+	s.loop.Submit(len(request.Node), func() {
+		var err error
 		if owner := topology.NodeID(request.Node); owner != c.standby.watchedOwner && c.ctx.Err() == nil {
 			c.standby.close()
 			c.standby.watchedOwner = owner
@@ -40,14 +41,16 @@ func (c *Connection) Watch(request protocol.Watch) (err error) {
 				c.updateStatus(func(status *Status) { status.Notice.Owner = state })
 			})
 		}
-		if watch := c.standby.watch; watch != nil {
+		if err != nil {
+			c.markClosed(err)
+		} else if watch := c.standby.watch; watch != nil {
 			c.updateStatus(func(status *Status) {
 				status.Notice = protocol.Notice{Owner: watch.GetState(), Sequence: request.Sequence}
 				status.WatchCount++
 			})
 		}
 	})
-	return err
+	return nil
 }
 
 // StopWatching reverses Watch.
