@@ -137,6 +137,21 @@ func TestInputOfClientsWaitsLongBeforeThatOfPeers(t *testing.T) {
 	})
 }
 
+func TestDelayIsTheAgeOfTheOldestWorkInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := NewLoop()
+		unblock := blockLoop(loop)
+		go loop.RunNew(func() {})
+		for range 3 {
+			time.Sleep(time.Second)
+			loop.Submit(0, func() {})
+		}
+		require.Equal(t, 2*time.Second, loop.GetDelay())
+		unblock()
+		require.Zero(t, loop.GetDelay())
+	})
+}
+
 func TestCallerReturnsWhileLoopStaysBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := NewLoop()

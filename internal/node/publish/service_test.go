@@ -169,3 +169,23 @@ func TestDrainWaitsForEncodersAndClosesTheRest(t *testing.T) {
 		requireRefusal(t, service, resumingHello, protocol.CodeDraining)
 	})
 }
+
+// The frames behind any of these would stay unread, and their encoder would dial further connections.
+func TestOnlyChunksWaitForABusyLoop(t *testing.T) {
+	runWithService(t, func(t *testing.T, service *Service) {
+		unblocked := make(chan struct{})
+		defer close(unblocked)
+		go service.loop.Run(func() { <-unblocked })
+		synctest.Wait()
+		connection := service.Open(func(Status) {})
+		require.NoError(t, connection.Watch(protocol.Watch{Node: "a/1"}))
+		connection.StopWatching()
+		require.NoError(t, connection.Start(resumingHello))
+		connection.RequestAdvice()
+		for range 1000 {
+			connection.ApplyReport(&protocol.Report{})
+			connection.RecordHeartbeat()
+		}
+		connection.Close(nil)
+	})
+}
