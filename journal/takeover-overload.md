@@ -54,11 +54,13 @@ With 2,500 streams and the event queue, its effect was within the spread of the 
 
 - **A lower limit seemed safer.** With 32, streams that had resumed took the CPU time of those that waited, and the waiting streams' leases expired, which cost a second takeover each.
 - **A peer's margin first followed only its latest reply.** A prompt pong then ended the wait for a request that it had overtaken at the disk. The highest margin now stays for a second.
+- **Replies alone seemed enough.** With 5,000 and 5,600 streams there were still 70 and 648 refusals. The 70 all awaited the fence of the busiest node, whose pong delay
+  can jump from 0 to 1.4 s with no reply between. A peer that still sends and reports that it is delayed therefore gets the margin of its overdue pong, for 2 s.
 - **A takeover's work is not handed to the client's next connection.** Without refusals, a client that gives up goes to another node. A new attempt needs its own Prepare anyway, beside which the
   fence costs no time, and the copy of a large tail already outlives its connection.
 - **The lease layer is not the storm's cost.** With its decoding and its store it took about 0.55 ms per takeover on all nodes together, 13% of their CPU time in the first 6 s. Decoding records was 5%.
 
 ## Cost
 
-A node whose slow peer still answers other requests refuses later: by up to six times that peer's delay, and 8 s at most for each step. A request that is lost on the way to an unreachable
+A node whose slow peer still answers other requests refuses later: by up to six times that peer's delay, and 8 s at most for each step. If a delayed peer that the quorum needs has just stopped receiving, and still sends, the refusal takes up to 3.7 s instead of 1.5. A request that is lost on the way to an unreachable
 peer is repeated only after its next pong or connection, up to 0.4 s later than before.

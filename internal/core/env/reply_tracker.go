@@ -66,8 +66,17 @@ func (e *Env) RecordReply(node topology.NodeID, sentAt time.Duration) {
 	now, replies := e.GetRunningTime(), e.getPeerReplies(node)
 	replies.answeredThrough, replies.isUnreachable = max(replies.answeredThrough, sentAt), false
 	replies.latest = replySample{now, ComputeReplyMargin(now - sentAt - replies.roundTrip)}
-	if replies.latest.margin >= replies.peak.getMargin(now) {
-		replies.peak = replies.latest
+	replies.raisePeak(replies.latest)
+}
+
+// RecordQueueDelay gives node the margin of a reply that is queueDelay late, although none has arrived.
+func (e *Env) RecordQueueDelay(node topology.NodeID, queueDelay time.Duration) {
+	e.getPeerReplies(node).raisePeak(replySample{e.GetRunningTime(), ComputeReplyMargin(queueDelay)})
+}
+
+func (r *peerReplies) raisePeak(sample replySample) {
+	if sample.margin >= r.peak.getMargin(sample.repliedAt) {
+		r.peak = sample
 	}
 }
 

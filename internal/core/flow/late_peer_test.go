@@ -12,12 +12,18 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-// crashOwnerBesideLateReplica returns a stream whose takeover on successor needs the fence reply of late, which has a round trip of 1.8 s.
-func crashOwnerBesideLateReplica(c *cluster) (moved *stream, successor, late *world.Node) {
+// crashOwner returns a stream whose takeover on successor needs the fence reply of late.
+func crashOwner(c *cluster) (moved *stream, successor, late *world.Node) {
 	moved = c.establishStreams(c.Nodes[0], 1)[0]
 	replicas := moved.hello.State.Segment.Replicas
 	successor, late, moved.isResumed = c.GetNode(replicas[1].Node), c.GetNode(replicas[2].Node), false
 	c.Nodes[0].Crash()
+	return moved, successor, late
+}
+
+// crashOwnerBesideLateReplica gives late a round trip of 1.8 s.
+func crashOwnerBesideLateReplica(c *cluster) (moved *stream, successor, late *world.Node) {
+	moved, successor, late = crashOwner(c)
 	for roundTrip := 200 * time.Millisecond; roundTrip <= 1800*time.Millisecond; roundTrip += 200 * time.Millisecond {
 		c.Network.SetLatency(successor.ID, late.ID, roundTrip/2)
 		c.RunFor(200 * time.Millisecond)
@@ -42,6 +48,38 @@ func TestTakeoverAwaitsOneLateReplica(t *testing.T) {
 	c.RunFor(2500 * time.Millisecond)
 	require.NoError(t, moved.err)
 	require.True(t, moved.isResumed)
+}
+
+// holdInputOfDelayedReplica starts a takeover that needs a replica whose commits lag, and which handles no message.
+func holdInputOfDelayedReplica(t *testing.T) (*cluster, *stream) {
+	c := startFiveSites(t, 100*time.Millisecond)
+	moved, successor, late := crashOwner(c)
+	c.offerStreams(late, 1, time.Millisecond, 0)
+	c.RunFor(2 * time.Second)
+	c.Network.Filter = func(packet world.Packet) world.Action {
+		if packet.To == late.ID {
+			return world.Hold
+		}
+		return world.Deliver
+	}
+	moved.connectTo(successor)
+	return c, moved
+}
+
+func TestTakeoverAwaitsADelayedReplicaWhoseRepliesStopAtOnce(t *testing.T) {
+	c, moved := holdInputOfDelayedReplica(t)
+	c.RunFor(2200 * time.Millisecond)
+	c.Network.Filter = nil
+	c.Network.Release(nil)
+	c.RunFor(time.Second)
+	require.NoError(t, moved.err)
+	require.True(t, moved.isResumed)
+}
+
+func TestTakeoverStopsAwaitingADelayedReplicaThatReceivesNothing(t *testing.T) {
+	c, moved := holdInputOfDelayedReplica(t)
+	c.RunFor(3700 * time.Millisecond)
+	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(moved.err))
 }
 
 func TestTakeoverRefusesInTimeOnceItsLateReplicaIsSilent(t *testing.T) {
