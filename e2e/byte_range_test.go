@@ -73,7 +73,11 @@ func TestRangeHeaderSelectsBytesOfARecording(t *testing.T) {
 		{"", "bytes=5-4", "", 400, "", nil},
 		{"", "bytes=x", "", 400, "", nil},
 		{"follow=true", "bytes=0-", "", 200, "", data},
-		{"follow=true&offset=10", "bytes=5-", "", 206, "bytes 5-9007199254740990/9007199254740991", data[15:]},
+		{"follow=true&offset=10&broadcast_offset=1000000", "bytes=5-", "", 206, "bytes 5-9007199254740990/9007199254740991", data[15:]},
+		{"follow=true&offset=10&broadcast_offset=0", "bytes=5-", "", 206, "bytes 5-9007199254740990/9007199254740991", data[15:1_000_000]},
+		{"follow=true&offset=10", "bytes=999991-", "", 206, "bytes 999991-9007199254740990/9007199254740991", data[1_000_001:]},
+		{"follow=true&offset=10", "bytes=999990-", "", 409, "", nil},
+		{"follow=true&end_offset=20", "bytes=5-", "", 206, "bytes 5-9007199254740990/9007199254740991", data[5:20]},
 		{"follow=true", "bytes=5-9", "", 206, "bytes 5-9/*", data[5:10]},
 		{"follow=true", "bytes=3000000-", "", 416, "", nil},
 		{"follow=true", "bytes=-5", "", 416, "", nil},
@@ -124,17 +128,15 @@ func TestRawReadWaitsForTheChunkAfterItsStartTime(t *testing.T) {
 	require.NoError(t, err)
 	path, requestedAt := "/v1/streams/news/data?follow=true&start_time="+formatTimeAfter(chunkTime, 0.001), time.Now()
 
-	status, header, _ := stream.openWithHeaders(path)
-	require.Equal(t, http.StatusOK, status)
+	status, _, _ := stream.openWithHeaders(path)
+	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.GreaterOrEqual(t, time.Since(requestedAt), 3*time.Second)
-	require.Equal(t, "none", header.Get("Accept-Ranges"))
 
 	// A busy host may delay one request, but two waits of 3 s in a row would delay each.
 	waitUntil(t, "the waits for start_time and end_time overlap", func() bool {
 		requestedAt := time.Now()
-		status, header, _ := stream.openWithHeaders("/v1/streams/news/data?start_time=" + formatTimeAfter(chunkTime, 0.001) + "&end_time=" + formatTimeAfter(requestedAt, 1))
-		require.Equal(t, http.StatusOK, status)
-		require.Equal(t, "true", header.Get("Baton-Incomplete"))
+		status, _, _ := stream.openWithHeaders("/v1/streams/news/data?start_time=" + formatTimeAfter(chunkTime, 0.001) + "&end_time=" + formatTimeAfter(requestedAt, 1))
+		require.Equal(t, http.StatusServiceUnavailable, status)
 		return time.Since(requestedAt) < 6*time.Second
 	})
 

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -52,18 +51,11 @@ func TestMP4HasEverySessionAndCanBeSought(t *testing.T) {
 
 	// Only a range with a fixed end always has the same bytes.
 	fixedPath := fmt.Sprint("news/data?format=mp4&end_offset=", endOffset)
-	for path, expected := range map[string][]byte{fixedPath: whole[70_000:140_000], "news/data?format=mp4": whole} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/v1/streams/"+path+"&token="+cluster.Token, nil)
-		require.NoError(t, err)
-		request.Header.Set("Range", "bytes=70000-139999")
-		response, err := cluster.HTTPClient.Do(request)
-		require.NoError(t, err)
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		requireEqualBytes(t, expected, body)
-		require.Empty(t, response.Header.Get(protocol.IncompleteHeader))
-	}
+	_, header, body := cluster.openWithHeaders("/v1/streams/"+fixedPath, "Range", "bytes=70000-139999")
+	requireEqualBytes(t, whole[70_000:140_000], readAll(t, body))
+	require.Empty(t, header.Get(protocol.IncompleteHeader))
+	status, _, _ := cluster.openWithHeaders("/v1/streams/news/data?format=mp4", "Range", "bytes=70000-139999")
+	require.Equal(t, http.StatusConflict, status)
 	cluster.startBrowserScript("mp4_seek.js", fixedPath, "7").requireSuccess()
 
 	// A range that an open stream has not reached gives the frames so far, and says so.

@@ -27,13 +27,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1617 | hls.js loops in an outage | `addFrameToPart` assigns audio by arrival, so the edge that hls.js computes precedes its position. | None |
 | K1618 | A blocking reload lacks its segment | `Service.GetPlaylist` waits 0.6 target durations even while the stream advances. | `llhls.TestKnownIssueBlockingReloadWaitsWhileTheStreamAdvances` |
 | K1619 | Players in one page share six connections | `newHTTPServer` allows only HTTP/1.1. | `api.TestKnownIssueServerAcceptsHTTP2` |
-| K1620 | A resumed MP4 download mixes two files | `scanMP4` clears the byte range, so `checkFixedStart` skips its check for a trim. | None |
-| K1621 | A resumed raw read has shifted bytes | A `start_time` just after the last chunk resolves to another keyframe later. | None |
-| K1622 | A reconnecting ffmpeg repeats or skips video | A `start=keyframe` URL is resolved again at each request. | None |
-| K1623 | A follower crosses into the next broadcast | A request with only `Range` does not identify its broadcast. | None |
-| K1624 | A live reader crosses into the next broadcast | `liveRead.advance` identifies a broadcast by its start offset, which one without a byte shares with the next. | `sim.TestKnownIssueLiveReaderStopsAtTheEndOfASessionWithoutAnAck` |
-| K1625 | Adjacent clips overlap | Not traced; 0.3 was exact. | None |
-| K1626 | A listed duration includes an outage | `History.endBroadcast` takes the time of the end, and not that of the last chunk. | `sim.TestKnownIssueListedDurationExcludesAnOutageAfterTheLastFrame` |
+| K1625 | Adjacent clips overlap | A session's first chunk has the time of its receipt, and no later one may be dated after its own. A burst at the start thus overlaps the next date, and `omitReplayOverlaps` omits every later date of the session. Dating the first chunk earlier would change what a time means. | `hls.TestKnownIssueReplayDatesEqualChunkTimesAfterABurst` |
 | K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |
 | K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | `forward.TestKnownIssueRunFailsIfATargetRefusesAllMedia` |
 | K1629 | The example backend previews another broadcast | `transcodePreview` reads from the latest keyframe, and ignores the event's broadcast. | None |

@@ -18,15 +18,19 @@ type liveFence struct {
 
 // replacesSession reports whether the record to propose ends the session of base for good.
 func (t *takeover) replacesSession() bool {
-	seal, isSeal := t.handler.(*sealHandler)
-	if !isSeal {
+	if _, isSeal := t.handler.(*sealHandler); !isSeal {
 		return t.claim.Session != t.base.Session
 	}
+	return t.previewSealChange().Session != t.base.Session
+}
+
+// previewSealChange returns base, with the change that the takeover makes if it is a seal.
+func (t *takeover) previewSealChange() record.Record {
 	changed := t.base
-	if seal.applyChange != nil {
+	if seal, isSeal := t.handler.(*sealHandler); isSeal && seal.applyChange != nil {
 		seal.applyChange(&changed)
 	}
-	return changed.Session != t.base.Session
+	return changed
 }
 
 func (t *takeover) needsLiveFence() bool {
@@ -72,7 +76,7 @@ func (t *takeover) completeLiveFence(end protocol.Offset) {
 // closeLiveLogs precedes the handler's changes to next, whose log ends at the recovered end.
 func (t *takeover) closeLiveLogs(next *record.Record) {
 	if len(next.LiveLogs) > 0 && t.replacesSession() {
-		next.CloseLiveLog(t.recovered.End, t.liveFence.end)
+		next.CloseLiveLog(t.recovered.End, t.liveFence.end, t.previewSealChange())
 	}
 }
 

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"io"
 	"slices"
 	"time"
 
@@ -58,6 +59,8 @@ func (r *liveRead) advance() {
 	switch log, isOpen := st.record.GetOpenLiveLog(); {
 	case st.record.Deleted || !isOpen && !mayBeAhead:
 		r.readStream(NoEnd)
+	case previous.EndsBroadcast && previous.End == r.broadcastOffset: // The next broadcast starts at the same offset.
+		r.finishEmptyBroadcast(previous)
 	case r.broadcastOffset < st.record.GetBroadcastStart():
 		st.findEarlierBroadcast(st.record, r.broadcastOffset, r.finishBroadcast)
 	case st.record.IsTimedOut && r.from.Offset > st.record.SealedEnd: // V5: the session may resume below the reader
@@ -84,6 +87,15 @@ func (r *liveRead) finishBroadcast(followed record.Broadcast, err error) {
 		return
 	}
 	r.readStream(followed.End)
+}
+
+// finishEmptyBroadcast ends the read of a broadcast whose only bytes are in log.
+func (r *liveRead) finishEmptyBroadcast(log record.LiveLog) {
+	if log.IsTimedOut {
+		r.done(nil, NewTimedOutError(r.stream.name, log.End))
+		return
+	}
+	r.done(nil, io.EOF)
 }
 
 func (r *liveRead) readStream(maxOffset protocol.Offset) {

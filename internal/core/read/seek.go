@@ -117,7 +117,7 @@ func (s *search) applyLastEnd(position Position, at time.Time) Position {
 	}
 	switch last := recent[len(recent)-1]; {
 	case last.End != position.Offset:
-	case at.UnixMilli() <= last.EndedAt:
+	case at.UnixMilli() <= max(last.EndedAt, chosen.GetHistory().ChangedAt):
 		return Position{Offset: position.Offset}
 	default:
 		position.IsOverdue = true

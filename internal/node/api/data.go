@@ -32,7 +32,7 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	if isMP4Request(r) {
 		err := s.sendMP4(w, r)
 		if err != nil {
-			writeError(w, err)
+			writeDataError(w, r, err)
 		}
 		return
 	}
@@ -49,7 +49,7 @@ func (s *Server) handleStreamData(w http.ResponseWriter, r *http.Request) {
 	defer release()
 	source, err := s.openDataRange(ctx, stream, requested, func(source dataSource) error { return format.prepareReply(ctx, r, source, follow) })
 	if err != nil {
-		writeError(w, err)
+		writeDataError(w, r, err)
 		return
 	}
 	defer source.Close()
@@ -96,6 +96,9 @@ func parseDataFormat(r *http.Request, follow bool) (dataFormat, error) {
 func preparePayloads(ctx context.Context, r *http.Request, cursor dataSource, follow bool) error {
 	if cursor.StartsAtTimeout() { // A truncated body would make the client repeat this request.
 		return protocol.Errorf(protocol.CodeConflict, "%v", read.NewTimedOutError(r.PathValue("name"), cursor.GetOffset()))
+	}
+	if cursor.isStartProvisional { // wget would resume this reply in spite of its Accept-Ranges.
+		return protocol.Errorf(protocol.CodeUnavailable, "start_time is just after the last chunk of stream %q, and a keyframe before it may still arrive", cursor.stream)
 	}
 	if follow {
 		return nil

@@ -26,7 +26,7 @@ func (s *Server) checkFixedStart(ctx context.Context, stream string, requested d
 		return "the stream has not reached start_time", nil
 	case start.IsKeyframeTrimmed:
 		return "retention may have removed the keyframe before start_time", nil
-	case requested.startTime.IsZero() || requested.bytes == nil:
+	case requested.startTime.IsZero() || !requested.hasRangeHeader:
 		return "", nil
 	}
 	earliest, err := s.Reader.FindStartTime(ctx, stream, time.UnixMilli(0))
@@ -48,15 +48,31 @@ func (s *Server) findFirstByte(ctx context.Context, source *dataSource, requeste
 		return start, 0, err
 	}
 	reason, err := s.checkFixedStart(ctx, source.stream, requested, start)
-	source.origin, source.hasFixedStart = start.Offset, reason == ""
+	source.origin, source.hasFixedStart, source.isStartProvisional = start.Offset, reason == "", start.IsProvisional
 	switch {
 	case err != nil || !requested.bytes.skipsBytes() || requested.bytes.condition != "":
 		return start, start.Offset, err
-	case reason != "": // curl and wget would take status 416 for a complete download.
-		return start, 0, protocol.Errorf(protocol.CodeConflict, "header Range cannot select bytes, because %s; pass offset instead, counted from the first reply's %s", reason, protocol.StartOffsetHeader)
+	case reason != "":
+		return start, 0, newRangeConflictError(reason + "; pass offset instead, counted from the first reply's " + protocol.StartOffsetHeader)
 	default:
 		return start, min(start.Offset+protocol.Offset(requested.bytes.first), math.MaxInt64), nil
 	}
+}
+
+// newRangeConflictError has status 409. curl and wget would take 416 for a complete download, and wget appends the rest of a reply with 200.
+func newRangeConflictError(reason string) error {
+	return protocol.Errorf(protocol.CodeConflict, "header Range cannot select bytes, because %s", reason)
+}
+
+// findResumedBroadcast returns an offset in the broadcast that a follower which has the bytes before from was reading.
+// isEndUnknown is set if that is not the latest, since the first request may then have followed a later one too.
+func (s *Server) findResumedBroadcast(ctx context.Context, stream string, from protocol.Offset) (offset protocol.Offset, isEndUnknown bool, err error) {
+	cursor, err := s.Reader.OpenBroadcastRead(ctx, stream, from, read.LatestBroadcast)
+	if err != nil {
+		return 0, false, err
+	}
+	defer cursor.Close()
+	return min(from-1, cursor.GetBroadcastOffset()), from <= cursor.GetBroadcastOffset(), nil
 }
 
 // checkResumeOffset refuses a Range past the committed bytes. No client has the bytes before it, and a
@@ -106,7 +122,7 @@ func (d *dataSource) applyFollowingByteRange(ctx context.Context, bytes *byteRan
 	// A client that resumes at the end of the broadcast must not get an empty range, which it would request again.
 	err := d.WaitForChunks(ctx, time.After(protocol.NodeHeartbeatInterval))
 	if errors.Is(err, io.EOF) {
-		return protocol.Errorf(protocol.CodeBadOffset, "header Range starts at position %d, which is not before the end of the reply", bytes.first)
+		return cmp.Or(d.checkEnd(d.GetOffset()), protocol.Errorf(protocol.CodeBadOffset, "header Range starts at position %d, which is not before the end of the reply", bytes.first))
 	}
 	return nil // The body repeats any other failure.
 }

@@ -151,6 +151,9 @@ func writeMP4Header(w http.ResponseWriter, stream string, file *mp4.File, hasFix
 	length, header, status := uint64(file.CountBytes()), w.Header(), http.StatusOK
 	entityTag := fmt.Sprintf(`"mp4-%d-%d-%d"`, file.Start, file.End, length)
 	selected = contentRange{0, length - 1, length}
+	if !hasFixedBytes && requested.skipsBytes() && requested.condition == "" {
+		return selected, newRangeConflictError("this URL may have named another MP4 file before; pass offset, and an end_offset that the stream has reached")
+	}
 	if hasFixedBytes && requested != nil && cmp.Or(requested.condition, entityTag) == entityTag {
 		selected, err = requested.resolve(length)
 		if err != nil {

@@ -47,7 +47,10 @@ type dataRange struct {
 	startsAtKeyframe, follow, hasFrames bool
 	// bytes is nil for the whole reply.
 	bytes *byteRange
-	live  liveRange
+	// hasRangeHeader is also set if that selects bytes of an MP4 file. acceptsRedirect is set if it starts at 0,
+	// as in the first request of a player. Plain curl, which follows no redirect, sends none.
+	hasRangeHeader, acceptsRedirect bool
+	live                            liveRange
 	// startDeadline ends the wait for a provisional start, so that the wait for endTime does not add to it.
 	startDeadline time.Time
 }
@@ -67,13 +70,18 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 	case endOffset < offset:
 		err = protocol.Errorf(protocol.CodeBadRequest, "end_offset=%d is below offset=%d", endOffset, offset)
 	}
-	parsed := dataRange{times, offset, endOffset, broadcastOffset, query.Has("start"), follow, query.Get("format") == "chunks", bytes, liveRange{}, time.Now().Add(pendingTimeTimeout)}
+	parsed := dataRange{
+		timeRange: times, offset: offset, endOffset: endOffset, broadcastOffset: broadcastOffset, bytes: bytes, startDeadline: time.Now().Add(pendingTimeTimeout),
+		startsAtKeyframe: query.Has("start"), follow: follow, hasFrames: query.Get("format") == "chunks",
+	}
 	if err == nil {
 		parsed.live, err = parseLiveRange(r, parsed)
 	}
 	if parsed.live.isRequested() {
 		parsed.startsAtKeyframe, parsed.bytes = parsed.live.usesLiveLog && !parsed.live.hasOffset, nil
 	}
+	parsed.hasRangeHeader = parsed.bytes != nil
+	parsed.acceptsRedirect = parsed.hasRangeHeader && !parsed.bytes.skipsBytes() && !parsed.hasFrames
 	return parsed, err
 }
 
@@ -81,7 +89,7 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 func parseBroadcastOffset(r *http.Request) (protocol.Offset, error) {
 	text := r.Header.Get(protocol.BroadcastOffsetHeader)
 	if text == "" {
-		return read.LatestBroadcast, nil
+		return parseOffsetParameter(r, broadcastOffsetParameter, read.LatestBroadcast)
 	}
 	offset, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/covey-live/baton/internal/core/read"
@@ -23,6 +24,10 @@ type dataSource struct {
 	backlogError error
 	// isStartPending reports that bytes before the requested start may still arrive at the cursor's offset.
 	isStartPending bool
+	// isStartProvisional is read.Position.IsProvisional.
+	isStartProvisional bool
+	// isEndUnknown is set for a resumed follower whose first request may have followed a later broadcast than the cursor does.
+	isEndUnknown bool
 
 	// origin and limit bound the reply without a Range header. hasFixedStart reports that its URL always has that origin.
 	origin, limit protocol.Offset
@@ -33,6 +38,9 @@ type dataSource struct {
 
 // checkEnd returns an error if a reply that ends at end lacks bytes that may still arrive.
 func (d dataSource) checkEnd(end protocol.Offset) error {
+	if d.isEndUnknown && end < d.GetLimit() {
+		return newRangeConflictError(fmt.Sprintf("a broadcast ends at offset=%d, and the request does not name the one that it follows; pass offset to read on", end))
+	}
 	if d.backlogError == nil && end < d.requiredEnd {
 		return protocol.Errorf(protocol.CodeIncomplete, "stream %q has not reached the end of the requested range, and its publisher has not ended it", d.stream)
 	}
@@ -46,6 +54,9 @@ func (d dataSource) isMarkedIncomplete() bool { return d.checkEnd(d.GetEnd()) !=
 func (s *Server) openDataRange(ctx context.Context, stream string, requested dataRange, prepare func(dataSource) error) (dataSource, error) {
 	for range maxStartLookups {
 		source, err := s.attemptOpen(ctx, stream, requested)
+		if err == nil {
+			err = s.checkFixedURL(source, requested)
+		}
 		if err == nil {
 			err = source.applyByteRange(ctx, requested)
 		}
@@ -131,6 +142,9 @@ func (s *Server) openFollowingCursor(ctx context.Context, source *dataSource, re
 	}
 	if from > start.Offset {
 		err := s.checkResumeOffset(ctx, source.stream, from)
+		if err == nil && requested.broadcastOffset == read.LatestBroadcast {
+			requested.broadcastOffset, source.isEndUnknown, err = s.findResumedBroadcast(ctx, source.stream, from)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -87,6 +87,9 @@ func (c *Cursor) LimitOffset(end protocol.Offset) {
 	}
 }
 
+// GetLimit returns the offset at which LimitOffset or LimitTime ends the cursor, or read.NoEnd.
+func (c *Cursor) GetLimit() protocol.Offset { return c.limit }
+
 // SkipTo moves a cursor that has not been read forward to offset.
 func (c *Cursor) SkipTo(offset protocol.Offset) { c.position.from = max(c.position.from, offset) }
 

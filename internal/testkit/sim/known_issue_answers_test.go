@@ -9,7 +9,6 @@ import (
 
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/ingest"
-	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
@@ -18,33 +17,6 @@ func (c *liveCluster) requireEnd() {
 	c.endStream(c.Nodes[1], c.stream, 0, func(err error) { result = err })
 	c.waitUntil("the end completes", func() bool { return !errors.Is(result, errNoReply) })
 	require.NoError(c.t, result)
-}
-
-func TestKnownIssueLiveReaderStopsAtTheEndOfASessionWithoutAnAck(t *testing.T) {
-	const message = "the reader got chunks of the next broadcast"
-	knownissue.ExpectFailure(t, "K1624", message)
-	c := startLiveCluster(t)
-	c.startSession(0, 0).commitLiveRange(5, 8)
-	_, position := c.readLiveChunks(read.LivePosition{}, 8)
-	c.requireEnd()
-	c.startSession(1, 0).sendChunks(0, 0, 12)
-	c.RunFor(time.Second)
-	chunks, err := c.followLive(position)
-	require.Zero(t, len(chunks), message)
-	require.Error(t, err)
-}
-
-func TestKnownIssueListedDurationExcludesAnOutageAfterTheLastFrame(t *testing.T) {
-	const message = "the duration of the broadcast"
-	knownissue.ExpectFailure(t, "K1626", message)
-	c := startLiveCluster(t)
-	m := c.startSession(0, 0)
-	m.sendChunks(0, 0, 2)
-	c.RunFor(5 * time.Second)
-	m.node.Run(m.session.End)
-	c.waitUntil("the stream ends", func() bool { return c.stream.GetRecord().HasEnded() })
-	listed := c.stream.GetRecord().GetHistory().Broadcasts[0]
-	require.Less(t, time.Duration(listed.EndedAt-listed.StartedAt)*time.Millisecond, time.Second, message)
 }
 
 func TestKnownIssueUnprovenAckedOffsetRaisesNoAlert(t *testing.T) {

@@ -123,7 +123,7 @@ func (r *Record) UpdateHistory(end protocol.Offset, firstChunkTime, now int64, k
 		r.AwaitsFirstByte = false
 	}
 	if _, isOpen := h.GetOpenBroadcast(); isOpen && r.HasEnded() {
-		h.endBroadcast(r.Revision.Epoch, end, now)
+		h.endBroadcast(r.Revision.Epoch, end, r.getChunkTimeAt(end), now)
 		h.Broadcasts[len(h.Broadcasts)-1].IsTimedOut = !r.Ended
 	} else if h.IsLive && (r.Open == nil || hasNewPublisher) {
 		h.addEvent(NewEventPosition(h.PublisherEpoch, EventInterrupted), end, now)
@@ -154,10 +154,21 @@ func (h *History) startOrResume(offset protocol.Offset, startedAt, now int64) {
 	h.addEvent(NewEventPosition(h.PublisherEpoch, kind), offset, now)
 }
 
-// endBroadcast dates the end of an interrupted broadcast by the interruption.
-func (h *History) endBroadcast(epoch protocol.Epoch, end protocol.Offset, now int64) {
+// getChunkTimeAt returns the time of the chunk that ends at end, or 0 if the record does not show it.
+func (r Record) getChunkTimeAt(end protocol.Offset) int64 {
+	if end != r.SealedEnd {
+		return 0
+	}
+	return r.SealedLast.Time
+}
+
+// endBroadcast dates the end just after lastChunkTime, so that a read up to EndedAt has that chunk. If that
+// is 0, it dates the end of an interrupted broadcast by the interruption.
+func (h *History) endBroadcast(epoch protocol.Epoch, end protocol.Offset, lastChunkTime, now int64) {
 	open, endedAt := &h.Broadcasts[len(h.Broadcasts)-1], h.ChangedAt
-	if h.IsLive {
+	if lastChunkTime != 0 {
+		endedAt = lastChunkTime + 1
+	} else if h.IsLive {
 		endedAt = now
 	}
 	open.End, open.EndedAt = end, max(endedAt, open.StartedAt)

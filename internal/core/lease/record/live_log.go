@@ -20,6 +20,10 @@ type LiveLog struct {
 	End      protocol.Offset `cbor:"3,keyasint,omitempty"`
 	// HasRemainder is set for a closed log, unless its recovered end is at or below End or the stream was deleted since.
 	HasRemainder bool `cbor:"4,keyasint,omitempty"`
+	// EndsBroadcast is set for a closed log if an end or, with IsTimedOut, a timeout preceded the next session. The
+	// history omits that end if the broadcast has no byte in the stream. Release 4 drops both.
+	EndsBroadcast bool `cbor:"5,keyasint,omitempty"`
+	IsTimedOut    bool `cbor:"6,keyasint,omitempty"`
 }
 
 // IsObsolete reports that the log holds nothing that may be read.
@@ -73,10 +77,14 @@ func (r *Record) AddLiveLog() {
 }
 
 // CloseLiveLog closes the last live log, unless it is closed. Its session ends at end in the stream, and at liveEnd in that log.
-func (r *Record) CloseLiveLog(end, liveEnd protocol.Offset) {
+// final is the state of the stream before the next session.
+func (r *Record) CloseLiveLog(end, liveEnd protocol.Offset, final Record) {
 	if last := len(r.LiveLogs) - 1; last >= 0 && !r.LiveLogs[last].IsClosed {
 		r.LiveLogs = slices.Clone(r.LiveLogs)
-		r.LiveLogs[last] = LiveLog{Epoch: r.LiveLogs[last].Epoch, IsClosed: true, End: end, HasRemainder: liveEnd > end}
+		r.LiveLogs[last] = LiveLog{
+			Epoch: r.LiveLogs[last].Epoch, IsClosed: true, End: end, HasRemainder: liveEnd > end,
+			EndsBroadcast: final.HasEnded(), IsTimedOut: final.IsTimedOut && !final.Ended,
+		}
 	}
 }
 

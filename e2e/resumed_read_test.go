@@ -1,0 +1,186 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/testenv"
+)
+
+// cuttingRelay forwards connections to a node. It cuts the first reply that exceeds cutBytes there, and holds later connections until resume.
+type cuttingRelay struct {
+	address        string
+	isCut, resumed chan struct{}
+	cutOnce        sync.Once
+}
+
+func startCuttingRelay(t *testing.T, nodeAddress string, cutBytes int64) *cuttingRelay {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	relay := &cuttingRelay{address: listener.Addr().String(), isCut: make(chan struct{}), resumed: make(chan struct{})}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go relay.forwardConnection(t, client, nodeAddress, cutBytes)
+		}
+	}()
+	return relay
+}
+
+func isClosed(channel chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *cuttingRelay) forwardConnection(t *testing.T, client net.Conn, nodeAddress string, cutBytes int64) {
+	defer client.Close()
+	if isClosed(r.isCut) {
+		cutBytes = 1 << 60
+		select {
+		case <-r.resumed:
+		case <-t.Context().Done():
+			return
+		}
+	}
+	server, err := net.Dial("tcp", nodeAddress)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	go func() { _, _ = io.Copy(server, client) }()
+	_, err = io.CopyN(client, server, cutBytes)
+	if err == nil {
+		_ = client.(*net.TCPConn).SetLinger(0) // After an orderly close, wget takes a truncated chunked body for a complete one.
+		r.cutOnce.Do(func() { close(r.isCut) })
+	}
+}
+
+// resumingDownload is a program that saves a URL to path across a cut.
+type resumingDownload struct {
+	*process
+	description, path string
+	relay             *cuttingRelay
+	expected          []byte
+}
+
+// Each command takes the output path and the URL. curl resumes only in a second run.
+var resumingCommands = map[string]string{
+	"curl":    "curl -sSf -o %[1]s '%[2]s' || curl -sSf --continue-at - -o %[1]s '%[2]s'",
+	"wget":    "wget -nv --tries 2 --waitretry 0 -O %s '%s'",
+	"ffmpeg":  "ffmpeg" + ffmpegResumeOptions,
+	"ffmpeg9": "ffmpeg9" + ffmpegResumeOptions,
+}
+
+const ffmpegResumeOptions = " -nostdin -v warning -xerror -reconnect 1 -reconnect_streamed 1 -reconnect_delay_max 0 -f data -i '%[2]s' -map 0 -c copy -f data %[1]s"
+
+// startDownloads cuts each form of URL at a random byte, with each program. The stream has ended at endOffset.
+func (c testCluster) startDownloads(random *rand.Rand, endOffset int) (downloads []resumingDownload) {
+	nodeURL, err := url.Parse(c.Nodes[0].URL)
+	require.NoError(c.t, err)
+	const earlyStart = "start_time=2001-01-01T00:00:00Z"
+	for _, query := range []string{
+		"follow=true", "follow=true&start=keyframe", "follow=true&" + earlyStart, fmt.Sprint("start=keyframe&end_offset=", endOffset),
+		fmt.Sprint(earlyStart, "&end_offset=", endOffset), "format=mp4", fmt.Sprint("format=mp4&", earlyStart, "&end_offset=", endOffset),
+	} {
+		path := "/v1/streams/news/data?" + query
+		status, expected := c.sendRequest(c.Nodes[0], http.MethodGet, path)
+		require.Equal(c.t, http.StatusOK, status, "%s: %.200s", query, expected)
+		for _, program := range []string{"curl", "wget", "ffmpeg", "ffmpeg9"} {
+			if strings.HasPrefix(program, "ffmpeg") && strings.HasPrefix(query, "format=mp4") {
+				continue // Without Accept-Ranges, -reconnect_streamed requests the whole file anew.
+			}
+			testenv.RequireProgram(c.t, program)
+			download := resumingDownload{description: program + " " + query, path: filepath.Join(c.t.TempDir(), "output"), expected: expected}
+			download.relay = startCuttingRelay(c.t, nodeURL.Host, 2000+random.Int64N(int64(len(expected))-2000))
+			download.process = startProcess(c.t, exec.Command("sh", "-c", fmt.Sprintf(resumingCommands[program], download.path, "http://"+download.relay.address+path+"&token="+c.Token)))
+			downloads = append(downloads, download)
+		}
+	}
+	return downloads
+}
+
+func TestResumedReadHasTheUninterruptedReplyOrFails(t *testing.T) {
+	t.Parallel()
+	for seed, change := range []string{"nothing", "next broadcast", "deletion"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			cluster, clip := startCluster(t), readFile(t, encodeClip(t, 4, h264Options+aacOptions))
+			cluster.publishBytes(cluster.Nodes, "news", clip)
+			downloads := cluster.startDownloads(rand.New(rand.NewPCG(uint64(seed), 0)), len(clip))
+			for _, download := range downloads {
+				waitUntil(t, download.description+" is cut", func() bool { return isClosed(download.relay.isCut) })
+			}
+			if change == "deletion" {
+				cluster.startClient(cluster.Nodes, "delete", "news").requireSuccess()
+			}
+			if change != "nothing" {
+				cluster.publishBytes(cluster.Nodes, "news", readFile(t, encodeClip(t, 5, h264Options+aacOptions+"-vf hue=h=90")))
+			}
+			for _, download := range downloads {
+				close(download.relay.resumed)
+			}
+			for _, download := range downloads {
+				exitCode := download.waitForExit()
+				saved, err := os.ReadFile(download.path)
+				require.NoError(t, err, download.description)
+				require.True(t, bytes.HasPrefix(download.expected, saved), "%s has saved other bytes", download.description)
+				isFFmpeg := strings.HasPrefix(download.description, "ffmpeg") // It exits with 0 after a refused reconnect.
+				if exitCode == 0 && !isFFmpeg || isFFmpeg && change != "deletion" {
+					require.Equal(t, len(download.expected), len(saved), download.description)
+				}
+			}
+		})
+	}
+}
+
+// The URL began at offset 0 before the deletion.
+func TestMP4WhoseStartHasMovedIsSoughtOnlyThroughItsRedirect(t *testing.T) {
+	t.Parallel()
+	cluster, clip := startCluster(t), readFile(t, encodeClip(t, 2, h264Options+aacOptions))
+	cluster.publishBytes(cluster.Nodes, "news", clip)
+	cluster.startClient(cluster.Nodes, "delete", "news").requireSuccess()
+	cluster.publishBytes(cluster.Nodes, "news", clip)
+	path := fmt.Sprint("/v1/streams/news/data?format=mp4&start_time=2001-01-01T00:00:00Z&end_offset=", 2*len(clip))
+
+	status, _, _ := cluster.openWithHeaders(path, "Range", "bytes=500-")
+	require.Equal(t, http.StatusConflict, status)
+	status, header, body := cluster.openWithHeaders(path, "Range", "bytes=0-")
+	require.Equal(t, http.StatusPartialContent, status)
+	require.Equal(t, "bytes", header.Get("Accept-Ranges"))
+	_, whole := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, path)
+	requireEqualBytes(t, whole, readAll(t, body))
+}
+
+// wget sends no If-Range, and resumes a reply in spite of its Accept-Ranges.
+func TestKnownIssueIncompleteMP4IsNotResumedOnceItIsComplete(t *testing.T) {
+	const message = "the status of the resumed request"
+	knownissue.ExpectFailure(t, "K1842", message)
+	cluster, clip := startCluster(t), readFile(t, encodeClip(t, 4, h264Options+aacOptions))
+	publisher, path := cluster.startClient(cluster.Nodes, "publish", "news"), fmt.Sprint("/v1/streams/news/data?format=mp4&end_offset=", len(clip))
+	publisher.writeInput(clip[:len(clip)/2])
+	cluster.waitForCommit(cluster.Nodes[0], "news", len(clip)/4)
+	_, header, _ := cluster.openWithHeaders(path)
+	require.Equal(t, "none", header.Get("Accept-Ranges"))
+	publisher.writeInput(clip[len(clip)/2:])
+	publisher.requireSuccess()
+	status, _, _ := cluster.openWithHeaders(path, "Range", "bytes=500-")
+	require.Equal(t, http.StatusConflict, status, message)
+}

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/covey-live/baton/internal/core/read"
+	"github.com/covey-live/baton/protocol"
+)
+
+// broadcastOffsetParameter is protocol.BroadcastOffsetHeader for a client that repeats only its URL.
+const broadcastOffsetParameter = "broadcast_offset"
+
+// redirectCacheControl makes ffmpeg keep the target for its reconnects: it reads only s-maxage, which 5.1 needs
+// first. By the other directives, neither a browser nor a CDN reuses the redirect.
+const redirectCacheControl = "s-maxage=86400, private, max-age=0"
+
+// unfixedURLError has the offsets that a later request for the same URL could resolve differently.
+type unfixedURLError struct {
+	// broadcastOffset is read.LatestBroadcast if the URL needs none.
+	offset, broadcastOffset protocol.Offset
+}
+
+func (e unfixedURLError) Error() string {
+	return fmt.Sprintf("the URL now resolves to offset=%d and broadcast_offset=%d", e.offset, e.broadcastOffset)
+}
+
+// checkFixedURL returns an unfixedURLError if a client that accepts a redirect could not resume its URL exactly.
+func (s *Server) checkFixedURL(source dataSource, requested dataRange) error {
+	switch {
+	case !requested.acceptsRedirect || source.isStartPending || source.origin > requested.endOffset:
+		return nil
+	case requested.follow && requested.broadcastOffset == read.LatestBroadcast && s.hasMinRelease5(): // Release 4 refuses the parameter.
+		return unfixedURLError{source.origin, source.GetBroadcastOffset()}
+	case !source.hasFixedStart:
+		return unfixedURLError{source.origin, read.LatestBroadcast}
+	default:
+		return nil
+	}
+}
+
+// writeDataError is writeError, but redirects for an unfixedURLError.
+func writeDataError(w http.ResponseWriter, r *http.Request, err error) {
+	fixed, found := errors.AsType[unfixedURLError](err)
+	if !found {
+		writeError(w, err)
+		return
+	}
+	query := r.URL.Query()
+	query.Del("start")
+	query.Del("start_time")
+	query.Set("offset", fmt.Sprint(uint64(fixed.offset)))
+	if fixed.broadcastOffset != read.LatestBroadcast {
+		query.Set(broadcastOffsetParameter, fmt.Sprint(uint64(fixed.broadcastOffset)))
+	}
+	w.Header().Set("Cache-Control", redirectCacheControl)
+	w.Header().Set("Location", "data?"+query.Encode()) // It is relative, since a proxy may have removed a prefix of the path.
+	w.WriteHeader(http.StatusTemporaryRedirect)
+}
