@@ -64,6 +64,8 @@ type fakeNode struct {
 	refusal   *protocol.Refuse
 	// resumeRefusal answers only a Hello with a resume token.
 	resumeRefusal *protocol.Refuse
+	// lostResumeSession is a session whose next takeover succeeds without a Resume.
+	lostResumeSession int
 	// redirectTo answers every Hello that accepts a redirect.
 	redirectTo string
 	// modifyReply changes the frames of a read.

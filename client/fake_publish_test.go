@@ -228,6 +228,10 @@ func (n *fakeNode) applyHello(socket *fakeSocket, hello *protocol.Hello) []proto
 	n.attempt = &fakeAttempt{session: session, number: hello.Attempt, connections: []*fakeSocket{socket}, reportedOffset: c.getEnd(), endOffset: math.MaxUint64}
 	n.attempt.assembler.SkipTo(c.getEnd())
 	socket.attempt = n.attempt
+	if n.lostResumeSession == session {
+		n.lostResumeSession = 0
+		return []protocol.Frame{createRefusal(protocol.CodeNoQuorum)}
+	}
 	replies := []protocol.Frame{&protocol.Resume{ResumeToken: hello.ResumeToken, Node: n.name, Epoch: protocol.Epoch(session), CommittedOffset: c.getEnd()}, n.attempt.createReceipt()}
 	if c.isEnded {
 		replies = append(replies, &protocol.Ended{EndOffset: c.getEnd()})

@@ -95,6 +95,8 @@ type Publisher struct {
 	sessionFinishedAt time.Time
 	// hasCheckedBroadcast is set by checkBroadcast, for one session of a predecessor. A disconnect before the first Resume clears it.
 	hasCheckedBroadcast bool
+	// hasRequestedTakeover is set by the first Hello with a resume token. That may have taken the stream, even if no Resume arrives.
+	hasRequestedTakeover bool
 	// hasContinuousInput is set by ExpectContinuousInput. activeAt is the time of that call or of the last ack.
 	hasContinuousInput bool
 	activeAt           time.Time

@@ -142,6 +142,9 @@ func (p *Publisher) needsBroadcastCheck() bool {
 	return p.options.isPredecessor && !p.hasCheckedBroadcast
 }
 
+// mayOwnStream reports that the latest session may be this one. It then keeps its token, which a node refuses if another has followed.
+func (p *Publisher) mayOwnStream() bool { return p.session.HasResumed || p.hasRequestedTakeover }
+
 // checkBroadcast stops a predecessor that would begin a broadcast, or replace another publisher. A session whose
 // own End was committed still resumes, since only that shows which of its bytes are stored.
 func (p *Publisher) checkBroadcast(latest protocol.LatestSession) error {
@@ -151,7 +154,7 @@ func (p *Publisher) checkBroadcast(latest protocol.LatestSession) error {
 		p.stop(errBroadcastEnded)
 	case latest.Epoch == 0:
 		p.stop(errBroadcastUnknown)
-	case latest.Epoch > p.options.previousEpoch && !p.session.HasResumed:
+	case latest.Epoch > p.options.previousEpoch && !p.mayOwnStream():
 		p.stop(errStreamTakenOver)
 	}
 	return p.Err()

@@ -92,6 +92,30 @@ func TestBroadcastCheckIsRepeatedAfterADisconnectBeforeResume(t *testing.T) {
 	}
 }
 
+func TestBacklogWhoseFirstResumeIsLostIsDeliveredUnlessAnotherPublisherFollows(t *testing.T) {
+	for isReplaced, expected := range map[bool]string{false: "abc", true: "ab"} {
+		t.Run(strconv.FormatBool(isReplaced), func(t *testing.T) {
+			runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+				directory, node := cluster.leaveTwoBacklogs(), cluster.nodes[0]
+				cluster.runLocked(func() { node.lostResumeSession = cluster.lastSession + 2 }) // The check of the first backlog takes one.
+				run := cluster.startInStateDirectory(directory)
+				for isLost := false; !isLost; cluster.runLocked(func() { isLost = node.lostResumeSession == 0 }) {
+					time.Sleep(time.Millisecond)
+					synctest.Wait()
+				}
+				if isReplaced {
+					cluster.runLocked(func() { cluster.lastSession++; cluster.session = cluster.lastSession })
+				}
+				run.finishWithText(t, "")
+				require.Equal(t, expected, cluster.readLog())
+				if isReplaced {
+					requireExport(t, directory, "c", run.warnings)
+				}
+			})
+		})
+	}
+}
+
 func TestOldBacklogOfAnOpenBroadcastIsDelivered(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		directory := cluster.leaveBacklog()

@@ -12,4 +12,7 @@ counted from the last write, but a broadcast times out from its last contact. Th
 `TestBroadcastCheckIsRepeatedAfterADisconnectBeforeResume`; `TestOldBacklogOfAnOpenBroadcastIsDelivered`.
 `TestRandomCrashesStoreEveryByteOnce` now also checks which backlogs its last run exports, and that no directory remains.
 
-**Cost.** Through a node of 0.4, the backlog of a killed run needs `baton publish STREAM < FILE`. So does one without a session whose first `Resume` is lost, since its own session then looks like a takeover.
+**Cost.** Through a node of 0.4, the backlog of a killed run needs `baton publish STREAM < FILE`.
+
+**A lost first `Resume`.** The repeated check then took a backlog's own new session for a takeover, and exported it. After its first request for a takeover, a backlog now keeps its token,
+which a node refuses only if another session has followed (`TestBacklogWhoseFirstResumeIsLostIsDeliveredUnlessAnotherPublisherFollows`).
