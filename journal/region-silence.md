@@ -10,7 +10,7 @@ A lower threshold for one owner would move clients at every stall of 130 ms, whi
 ## Choice
 
 Hosts stall independently. A standby that watches owners in two sites of a region therefore reports them as silent after one tick of 50 ms
-in which no node of that region has sent it a message, and a node of a third region has. It withdraws the notice at the region's next message.
+in which no node of that region has sent it a message, while the other regions kept half their usual rate. It withdraws the notice at the region's next message.
 The client's 220 ms still decide, so this needs no new frame, works with every client, and starts nothing on the node. Readers keep the later notice, because
 theirs cannot be withdrawn. A silence that ends raises the threshold above its length for 30 s.
 
@@ -27,6 +27,8 @@ These are the moved streams' worst ack delays in the load model, as means of 8 s
 
 In the reference storm the median seed's p99 fell from 1,048 to 874. The worst seed's rose from 1,721 to 3,061, on a full uplink.
 
+On packets, with 15 nodes and 200 moved streams of 600 kbps, clients left after 221 ms in place of 296 at p50. The worst ack delay was 663 at p50 and 773 at p99, against 752 and 950, in one pair.
+
 ## Cost
 
 Where all hosts of a region stall together by chance, clients leave at a stall of about 150 ms in place of 250. The crowded scenario has three hosts per region, which lose up to half of their time.
@@ -39,9 +41,13 @@ These are the handoffs of its 2,010 streams before the fault.
 | And the standby must have heard a third region in two ticks | 25 | 1,171 |
 | And any of those nodes ends the suspicion | 22 | 1,192 |
 | And three sites must be silent | 11 | 1,235 |
-| **Every node of the region counts, and ended silences raise the threshold**, in 8 s | 15 | 1,180 |
+| Every node of the region counts, and ended silences raise the threshold, in 8 s | 15 | 1,180 |
+| **And the other regions must keep half their rate**; the median seed has 2 | 12 | 1,178 |
 
 **Wrong guess:** the standby's own stalls caused those handoffs. The third row shows that they did not. The noisy scenario, with six hosts per region, has 39 handoffs with and without the change.
+
+At first any message from a third region sufficed. When all uplinks shrank to 5%, some messages still arrived, and the median seed had 307 handoffs in place of 225.
+The reply margin rises too late to prevent that. With the rule of the last row it has 246.
 
 A standby with owners in only one site of the region gains nothing. That is common below about 20 streams per node.
 

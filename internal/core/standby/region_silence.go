@@ -2,14 +2,20 @@ package standby
 
 import "time"
 
-// gapLifetime is how long a silence that has ended delays the next suspicion of its region.
-const gapLifetime = 30 * time.Second
+const (
+	// gapLifetime is how long a silence that has ended delays the next suspicion of its region.
+	gapLifetime = 30 * time.Second
+	// rateWindowTicks is one second.
+	rateWindowTicks = uint64(time.Second / tickInterval)
+)
 
 // watchedRegion is another region than this node's. Its hosts stall independently, so its silence shows a failure
 // sooner than that of one owner. The client's own timeout still decides. See journal/region-silence.md.
 type watchedRegion struct {
 	deliveryCount uint64
-	// silentTicks counts the ticks without a message from any of its nodes, in which a third region sent one.
+	// rate is that of the last tick, and meanRate its moving average. Both are in messages per second.
+	rate, meanRate uint64
+	// silentTicks counts the ticks without a message from any of its nodes, in which the other regions kept half their mean rate.
 	silentTicks int
 	// maxGapTicks is the highest silentTicks that a message has ended. It applies until gapExpiresAt.
 	maxGapTicks  int
@@ -31,21 +37,24 @@ func (s *Service) checkRegions() {
 		clear(s.regions)
 		return
 	}
-	counts, hasActiveRegion := s.countRegionDeliveries(), false
+	counts, totalRate, totalMeanRate := s.countRegionDeliveries(), uint64(0), uint64(0)
 	for name, count := range counts {
-		previous, found := s.regions[name]
-		hasActiveRegion = hasActiveRegion || found && count != previous.deliveryCount
-	}
-	for name, count := range counts {
-		switch region := s.regions[name]; {
-		case count != region.deliveryCount || !s.hasOwnersInTwoSites(name):
-			region.deliveryCount = count
-			region.endSilence(s.env.Now())
-			s.regions[name] = region
-		case hasActiveRegion && !s.Peers.IsShortageGeneral():
-			region.silentTicks++
-			s.regions[name] = region
+		region, found := s.regions[name]
+		if found {
+			region.rate = rateWindowTicks * (count - region.deliveryCount)
+			region.meanRate = (region.meanRate*(rateWindowTicks-1) + region.rate) / rateWindowTicks
 		}
+		region.deliveryCount, totalRate, totalMeanRate = count, totalRate+region.rate, totalMeanRate+region.meanRate
+		s.regions[name] = region
+	}
+	for name := range counts {
+		region := s.regions[name]
+		if region.rate > 0 || !s.hasOwnersInTwoSites(name) {
+			region.endSilence(s.env.Now())
+		} else if 2*totalRate > totalMeanRate-region.meanRate && !s.Peers.IsShortageGeneral() {
+			region.silentTicks++
+		}
+		s.regions[name] = region
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/engine"
+	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/internal/core/standby"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 	"github.com/covey-live/baton/protocol"
@@ -78,4 +79,20 @@ func TestSilenceThatHasEndedDelaysTheNextSuspicionForALimitedTime(t *testing.T) 
 	w.RunFor(30 * time.Second)
 	w.pauseNodes(shortPause, "a/1", "a/2")
 	require.Contains(t, *w.publisherStates, protocol.OwnerSilent)
+}
+
+func TestRegionIsNotSuspectedWhileTheOthersHaveLostMostOfTheirRate(t *testing.T) {
+	w := startRegionWatcher(t)
+	sender, isSending := w.GetNode("c/1"), true
+	sender.Run(func() {
+		sender.Env.RunPeriodically(5*time.Millisecond, func() {
+			if isSending {
+				sender.Env.Router.Send("b/1", &segment.ReleaseFenced{})
+			}
+		})
+	})
+	w.RunFor(3 * time.Second)
+	isSending = false
+	w.pauseNodes(shortPause, "a/1", "a/2")
+	require.Empty(t, *w.publisherStates)
 }
