@@ -21,6 +21,9 @@ writes the disk batch and sends its acks. The next tick has its own timer, so a 
 - **A takeover's chunks are urgent** until its first commit. The owner flushes them at once, where they used to wait for its tick. The replica
   cannot see them in a polled socket, so a control message suspends the polling of that link for 0.5 s. Rolls are not urgent: by
   their rate, 500 streams would suspend a quarter of all polling.
+- **A takeover's lease and fence messages skip the control lane's batch** if their link has been idle for an interval. In a large cluster each is alone in its batch anyway, and
+  a busy link makes no further write. In three pairs on 15 nodes above 50% CPU, a start's two rounds took 190, 192 and 191 ms at p50, against 207, 203 and 208. The storm's links were busy, and gained nothing.
+  The nodes' CPU time was 57.9, 55.8 and 57.8 s, against 56.3, 55.7 and 56.4.
 - **Workers** start only when a stage's progress predicts more than 3 ms. Before, each reader after the first 2 ms got a goroutine.
 
 ## Each change

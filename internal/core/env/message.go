@@ -99,7 +99,7 @@ type PayloadMessage interface {
 	CountPayloadBytes() int
 }
 
-// UrgentMessage is a message of LaneMedia that may be exempt from the batching of that lane.
+// UrgentMessage is a message of LaneMedia or LaneControl that may be exempt from the batching of its lane.
 type UrgentMessage interface {
 	Message
 	IsUrgent() bool

@@ -4,3 +4,9 @@ package segment
 func (a *Append) IsUrgent() bool {
 	return a.Key.ID.Version == 1 && a.Watermark == a.Start && len(a.Chunks) > 0
 }
+
+// IsUrgent implements env.UrgentMessage.
+func (*Fence) IsUrgent() bool { return true }
+
+// IsUrgent implements env.UrgentMessage.
+func (*FenceReply) IsUrgent() bool { return true }

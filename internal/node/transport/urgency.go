@@ -24,6 +24,16 @@ func isUrgent(message env.Message) bool {
 	return canBeUrgent && urgent.IsUrgent()
 }
 
+// canBypassFlush reports an urgent message of env.LaneControl whose link has been idle for an interval. It would probably be
+// alone in its batch, so holding it saves no write. It requires the mutex.
+func (t *Transport) canBypassFlush(queue *sendQueue, message env.Message) bool {
+	if !isUrgent(message) || queue.heldCount > 0 || !queue.isConnected() {
+		return false
+	}
+	now := time.Now()
+	return now.Sub(queue.link.lastWriteTime) >= t.control.pacer.GetInterval(now)
+}
+
 // announceUrgency must be called inside an event.
 func (t *Transport) announceUrgency(to topology.NodeID) {
 	t.mutex.Lock()

@@ -61,3 +61,20 @@ func TestUrgentAndControlMessagesWaitForNoTickOfTheReceiver(t *testing.T) {
 	}
 	require.Less(t, time.Since(pollingStartTime), 18*interval, "polling may have ended by itself")
 }
+
+func TestUrgentControlMessageWaitsForTheFlushOnlyOnABusyLink(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	sender, receiver := cluster.newNode("a/1"), cluster.newNode("b/1")
+	startWithOneDialer(sender, receiver)
+	sender.sendMessage(receiver, env.LaneControl, 0, nil)
+	receiver.requireMessage(sender, 0)
+	sender.mutex.Lock()
+	sender.control.pacer.MinInterval, sender.control.pacer.MaxInterval = time.Hour, time.Hour
+	sender.getPeer("b/1").getQueue(env.LaneControl).link.lastWriteTime = time.Now().Add(-time.Hour)
+	sender.mutex.Unlock()
+	sender.sendMessage(receiver, env.LaneControl, 1, []byte(urgentPayload))
+	receiver.requireMessage(sender, 1)
+	sender.sendMessage(receiver, env.LaneControl, 2, []byte(urgentPayload))
+	require.Never(t, func() bool { return len(receiver.messages) > 0 }, observationPeriod, time.Millisecond)
+}
