@@ -39,8 +39,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1640 | A node without data connections accepts streams | `Monitor.CanReachWriteQuorum` counts a peer by the heartbeats of its control connection. | `sim.TestKnownIssueNodeWithoutDataConnectionsRefusesAHello` |
 | K1641 | Resumes are slow after a partition | `peer.retireBrokenLink` leaves data connections in TCP's backoff for 20 s, unless the control connection breaks. | None |
 | K1642 | The last chunks of a half-connected owner are late | By the code, `stream.queryOwner` waits on dead control connections, and nobody seals a segment whose owner is still heard. | None |
-| K1643 | A slow gateway delays a reader | `Service.updateGateway` judges only the first hop, and a subscriber cannot decline a gateway. | `read.TestKnownIssueSlowGatewayDelaysNoFollower` |
-| K1644 | A slow relay delays its site's readers | `stream.findRelay` takes the next node by score, which subscribes to the same slow relay. | None |
 | K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |
 | K1646 | A stalled SRT reader stays connected | `sender.handleReplies` resets its timeout at any packet. | `srt.TestKnownIssueReaderThatAcceptsNothingIsDisconnected` |
 | K1647 | A cut-off node keeps its live outputs | `logSource.ReadChunks` retries without a limit. | None |

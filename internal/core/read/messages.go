@@ -25,6 +25,8 @@ type subscribe struct {
 	// IsAnnouncement asks for no push, but makes a relay subscribe for a read that still waits for
 	// the record.
 	IsAnnouncement bool `cbor:"6,keyasint,omitempty"`
+	// IsDirect asks for pushes without a gateway. Release 4 ignores it.
+	IsDirect bool `cbor:"7,keyasint,omitempty"`
 }
 
 type unsubscribe struct {

@@ -62,8 +62,11 @@ func (s *Service) getDistance(node topology.NodeID) time.Duration {
 // copy here. The relay is the responsive node with the highest rendezvous score that is no outlier. A node
 // only uses a relay that outscores it, so relays form no cycle even if nodes disagree on which respond.
 func (st *stream) findRelay() (relay topology.NodeID, found bool) {
+	if st.avoidsIntermediaries() {
+		return "", false
+	}
 	for _, node := range st.listBetterRelays() {
-		if st.isResponsive(node) && !st.service.isOutlier(node) && !st.isLagging(node) {
+		if st.isResponsive(node) && !st.service.isOutlier(node) {
 			return node, true
 		}
 	}

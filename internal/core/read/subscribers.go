@@ -69,6 +69,9 @@ func (s *Service) handleSubscribe(from env.Sender, request *subscribe) {
 	receiver, requested := st.useSubscriber(from), subscription{from, chosen.Open.ID, request.IsForRelay, request.IsBackup}
 	isNew := receiver.subscription != requested
 	receiver.subscription, receiver.expiresAt, receiver.nextOffset = requested, s.env.Now()+subscriptionLifetime, max(receiver.nextOffset, request.From)
+	if request.IsDirect {
+		receiver.gateway = from.Node
+	}
 	if request.IsForRelay {
 		st.answerAsRelay(receiver, isNew)
 	} else {

@@ -240,6 +240,7 @@ func (u *upstream) sendSubscribe(node topology.NodeID) {
 	st := u.stream
 	st.env.Router.Send(node, &subscribe{
 		Stream: st.name, Record: st.record, From: max(u.nextOffset, st.watermark), IsForRelay: u.source.isRelay && node == u.source.node, IsBackup: node != u.source.node,
+		IsDirect: st.avoidsIntermediaries(),
 	})
 }
 

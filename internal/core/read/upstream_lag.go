@@ -22,6 +22,8 @@ type lagCheck struct {
 	queriedAt, deadline time.Duration
 	// laggingUntil outlasts late pushes and segments, unlike upstream.excludedUntil.
 	laggingUntil map[topology.NodeID]time.Duration
+	// directUntil is the latest of those times.
+	directUntil time.Duration
 }
 
 func (l *lagCheck) isOverdue(now time.Duration) bool {
@@ -30,6 +32,12 @@ func (l *lagCheck) isOverdue(now time.Duration) bool {
 
 func (st *stream) isLagging(node topology.NodeID) bool {
 	return st.follower != nil && st.env.Now() < st.follower.upstream.lag.laggingUntil[node]
+}
+
+// avoidsIntermediaries reports that a source has lagged. A relay or a gateway may have been the cause, and the next
+// relay or source would use the same one.
+func (st *stream) avoidsIntermediaries() bool {
+	return st.follower != nil && st.env.Now() < st.follower.upstream.lag.directUntil
 }
 
 // checkLag gives a relay the time to replace its own source first. It keeps the last source that is not known
@@ -55,8 +63,9 @@ func (u *upstream) checkLag(now time.Duration) {
 		return
 	}
 	if isOverdue {
+		lag.directUntil = now + exclusionDuration
 		for _, node := range suspects {
-			lag.laggingUntil[node] = now + exclusionDuration
+			lag.laggingUntil[node] = lag.directUntil
 		}
 	}
 	if isQueryDue {
