@@ -29,6 +29,9 @@ The model has 30 nodes with 67 streams of 600 kbps on 15 hosts, which stall thei
 A rule that third copies ignore nothing while the node's sessions have a backlog came with the fix of K1801, and left in the next change of this file. It let a node with 80% of its CPU time keep more
 sessions, but the later rules for moves do that too. On stalling hosts it raised the others' p99 from 863 to 1,003 ms, and the handoffs from 1.04 to 1.10.
 
+A node whose own work fills its CPU has late ticks too, and the ignored delay then fed itself: 25 s after "CPU starvation" the worst backlog was 228 ms instead of 133, and after the storm of small streams 363 instead of 172.
+A node without a punctual tick in ten therefore reports only its stretch, which gives 186 and 171.
+
 The limit in bytes is for links that are really full. These are 5 seeds of 15 such hosts with 67 streams of 6 Mbps, and uplinks of 1.2 times their need:
 
 | Variant | Steady p99 | Moved streams above 1 s |

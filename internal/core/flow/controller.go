@@ -61,6 +61,7 @@ type Controller struct {
 	disk           diskMonitor
 	// schedulingDelay is the highest recent sample of updateSchedulingDelay.
 	schedulingDelay time.Duration
+	lateTickCount   int
 	// received is the growth of the open segments here, whether or not their copies keep up.
 	received   rate
 	timerDelay timerDelay

@@ -2,15 +2,27 @@ package flow
 
 import "time"
 
-// maxSchedulingBytes bounds what ignoring a scheduling delay adds to a real queue. A link of 1 Gbit/s drains it in 8 ms.
-// It covers 200 ms of 67 streams of 600 kbps, and 20 ms at 6 Mbps, where the link may well be full.
-const maxSchedulingBytes = 1 << 20
+const (
+	// maxSchedulingBytes bounds what ignoring a scheduling delay adds to a real queue. A link of 1 Gbit/s drains it in 8 ms.
+	// It covers 200 ms of 67 streams of 600 kbps, and 20 ms at 6 Mbps, where the link may well be full.
+	maxSchedulingBytes = 1 << 20
+	// Between the stalls of a host, some ticks are within maxPunctualDelay. If none is for maxLateTicks, the node's own
+	// work fills its CPU. That is a queue, which third copies would otherwise keep.
+	maxPunctualDelay, maxLateTicks = 3 * time.Millisecond, 10
+)
 
 // updateSchedulingDelay records how long a transfer may wait on this node for a CPU, and for a batch interval that a busy
 // host has stretched. See journal/scheduling-delay.md.
 func (c *Controller) updateSchedulingDelay(elapsed time.Duration) {
-	sample := elapsed - TickInterval + max(0, c.pacer.batchInterval-minBatchDuration)
-	c.schedulingDelay = max(min(sample, LateThreshold), time.Duration(smooth(float64(c.schedulingDelay), 0, elapsed, lateMemory)))
+	tickDelay, stretch := elapsed-TickInterval, max(0, c.pacer.batchInterval-minBatchDuration)
+	c.lateTickCount++
+	if tickDelay <= maxPunctualDelay {
+		c.lateTickCount = 0
+	}
+	c.schedulingDelay = max(min(tickDelay+stretch, LateThreshold), time.Duration(smooth(float64(c.schedulingDelay), 0, elapsed, lateMemory)))
+	if c.lateTickCount >= maxLateTicks {
+		c.schedulingDelay = stretch
+	}
 }
 
 // getSchedulingDelay returns the delay that the two ends of the link may cause. Sending fewer bytes would not shorten it.

@@ -25,3 +25,16 @@ func TestSchedulingDelayIncludesBothEndsAndIsLimitedInBytes(t *testing.T) {
 	controller.OpenSession(67*flow.AssumedBitrate, false, nil)
 	require.Equal(t, 21*time.Millisecond, link.GetSchedulingDelay().Round(time.Millisecond), "67 video streams may fill the link")
 }
+
+func TestTickDelayIsNoSchedulingDelayOnceNoTickIsPunctual(t *testing.T) {
+	const stall = 50 * time.Millisecond
+	simulated := world.New(world.Config{Seed: 1, Map: world.NewMap(1, 1, 1), OnStart: func(*world.Node) {}})
+	node := simulated.Nodes[0]
+	controller := flow.NewController(node.Env, node.Registers, flow.Options{})
+	node.CPU.Cores, controller.OnTick = 1, func() { node.CPU.Stall(flow.TickInterval + stall) }
+	node.Run(func() { controller.RecordGrowth(1 << 20) })
+	simulated.RunFor(time.Second)
+	require.InDelta(t, stall, controller.NewFeedback(0).SchedulingDelay, float64(time.Millisecond))
+	simulated.RunFor(time.Second)
+	require.Zero(t, controller.NewFeedback(0).SchedulingDelay)
+}
