@@ -30,7 +30,7 @@ A rule that third copies ignore nothing while the node's sessions have a backlog
 sessions, but the later rules for moves do that too. On stalling hosts it raised the others' p99 from 863 to 1,003 ms, and the handoffs from 1.04 to 1.10.
 
 A node whose own work fills its CPU has late ticks too, and the ignored delay then fed itself: 25 s after "CPU starvation" the worst backlog was 228 ms instead of 133, and after the storm of small streams 363 instead of 172.
-A node without a punctual tick in ten therefore reports only its stretch, which gives 186 and 171.
+A node therefore reports only its stretch once ten ticks in a row were late or found its sessions 200 ms behind. The first condition alone gave 186 and 171.
 
 The limit in bytes is for links that are really full. These are 5 seeds of 15 such hosts with 67 streams of 6 Mbps, and uplinks of 1.2 times their need:
 
@@ -56,3 +56,6 @@ Eight real nodes on packets had 50 streams of 300 kbps each, stretched intervals
 
 A trailing replica got one at each commit, because only an ack says that it has readers, and it may have nothing to acknowledge. It now gets one every 400 ms, and answers if it has gained or lost its readers.
 On the full links above, they fell from 124,000 to 25,000 of 347,000 appends, at a fifth less lag. A new reader of such a replica can be 400 ms later at its start, and stays so on a node of release 0.4.
+
+Yielding thus saves more CPU time. A node with 80% of its need now just carries its sessions without third copies, as one with 85% did, so `TestSlightlyOverloadedNodeKeepsHalfOfItsSessions` leaves it 75%.
+Five seeds move 13 to 18 of 40 sessions there, against 8 to 40. At 70% they move 20 to 30, against 15 to 19, since third copies yield up to a second later.

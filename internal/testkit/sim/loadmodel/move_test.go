@@ -20,7 +20,7 @@ func TestSlightlyOverloadedNodeKeepsHalfOfItsSessions(t *testing.T) {
 	slow := c.Nodes[0]
 	usedTime := slow.CPU.UsedTime
 	c.RunFor(2 * time.Second)
-	slow.CPU.Cores = 0.8 * (slow.CPU.UsedTime - usedTime).Seconds() / 2
+	slow.CPU.Cores = 0.75 * (slow.CPU.UsedTime - usedTime).Seconds() / 2 // Without third copies it needs 0.8.
 	moveCount := c.Measure(10 * time.Second).Handoffs
 	require.Positive(t, moveCount)
 	require.LessOrEqual(t, moveCount, len(c.Publishers)/2)
