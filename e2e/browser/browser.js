@@ -10,12 +10,23 @@ export const server = getEnvironmentVariable("BATON_SERVER");
 export const token = getEnvironmentVariable("BATON_TOKEN");
 
 /**
+ * Each window would load the address bar's popups in a process of its own, for 1 s of CPU time, even without a display.
+ * Chromium reads only the last --disable-features, so this also has those of Playwright that affect pages or send requests.
+ */
+const disabledFeatures = [
+  "WebUIOmniboxPopup,WebUIOmniboxAimPopup",
+  "AvoidUnnecessaryBeforeUnloadCheckSync,DestroyProfileOnBrowserClose,PaintHolding,ThirdPartyStoragePartitioning,AvoidCorsURLLoaderRestartOnRedirect",
+  "HttpsUpgrades,HttpsFirstBalancedModeAutoEnable,LensOverlay,MediaRouter,OptimizationHints,NetworkTimeServiceQuerying,AimEnabled,PreconnectToSearch",
+].join(",");
+
+/**
  * Runs test on a new page of a headless Chromium.
  * @param {(page: import("playwright-core").Page) => Promise<void>} test
  * @param {import("playwright-core").LaunchOptions} options
  */
 export async function runInBrowser(test, options = {}) {
-  const browser = await chromium.launch({ executablePath: getEnvironmentVariable("CHROMIUM"), ...options });
+  const args = [`--disable-features=${disabledFeatures}`, ...(options.args ?? [])];
+  const browser = await chromium.launch({ executablePath: getEnvironmentVariable("CHROMIUM"), ...options, args });
   try {
     const context = await browser.newContext({ viewport: { width: 1400, height: 600 } });
     context.setDefaultTimeout(60000);
