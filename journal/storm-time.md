@@ -176,3 +176,8 @@ Two streams of 1,206 took over 2 s. For each, one node finished a takeover after
 | A tail before the proposal | 5 to 35% of takeovers, 50 to 150 ms each | [Writing it during the proposal](rebuilt-tails.md#what-remains) |
 | A standby or replica on a starved host | The slowest machines' streams are 2 to 4 times as late as the median machine's. [A standby's cost](standby-cost.md) gains 20% in the model, and has not run on 600 nodes. | A second standby, or hedged appends |
 | Cost per chunk, not per byte | 67 streams of 1 Mbps take 0.4 cores, and of 6 Mbps 0.7 | One append and one ack message per peer and tick |
+
+## After the fixes for lost video
+
+**Question for 30 servers:** the fixes up to 702b67e3 added background work and disk rules that ran only on one machine. Do they cost anything in the storm or under compound faults,
+and what does a node's profile show in those seconds, on machines whose hosts are slow independently? One machine carries neither 150 nodes nor 10,000 streams.
