@@ -181,3 +181,6 @@ Two streams of 1,206 took over 2 s. For each, one node finished a takeover after
 
 **Question for 30 servers:** the fixes up to 702b67e3 added background work and disk rules that ran only on one machine. Do they cost anything in the storm or under compound faults,
 and what does a node's profile show in those seconds, on machines whose hosts are slow independently? One machine carries neither 150 nodes nor 10,000 streams.
+
+**Question for 600 nodes:** with the event queue, the limited moves and the paced repair, are the late resumes and the 20,000 moves of the compound faults gone, and what decides the storm's p99 now?
+At 150 nodes the compound faults have a third of the delay and no cascade, even in 0.4, so only the full size can tell.
