@@ -127,3 +127,15 @@ Eight nodes had 67 streams of 300 kbps each, on packets. Each pair ran at the sa
 | **90%; 40 and 30 ms (kept)** | 0.180; 0.160 | 2,255; 1,478 | 111; 113 |
 
 So the interval now stretches to three times its length instead of four, which returns the latency. The first guess for those 12 ms was a disk batch out of phase with the tick, but starting one at every tick changed nothing.
+
+## One flush for the control messages of an event
+
+On a busy host, the first control message of an event started a batch by itself. The other acks of the same sync waited up to 12 ms for a timer, and needed a second packet. The batch now takes the whole event.
+
+| Utilization | Cores per node | Switches per second | Ack p50, ms |
+|---|---|---|---|
+| 60% | 0.181; 0.175 | 1,755; 1,629 | 95; 91 |
+| 90% | 0.189; 0.183 | 1,528; 1,455 | 116; 109 |
+
+The profile of such a node is flat: 18% reads encoders, 8% acks to them, 14% is Go's scheduler, 5% its monitor thread, 5% the index, and 12% the handlers of all peer messages. Encoding and decoding those messages take about 4%, which
+bounds the gain of one append and one ack message per peer and tick. They already share a write and a packet, so that format was not built.

@@ -14,15 +14,27 @@ type flusher struct {
 	pacer  pacing.Pacer
 	// isCollecting is set during CollectMedia, which replaces the timer.
 	isCollecting bool
+	// isBatchOpen is set from tryImmediateFlush until the end of its event.
+	isBatchOpen bool
 }
 
-// tryImmediateFlush reports whether a message may be sent now, and if so counts it as a batch.
-func (f *flusher) tryImmediateFlush() bool {
+// tryImmediateFlush reports whether a message may be sent now. If so, it starts a batch that takes all messages of
+// the current event, such as the acks of one sync. The others would wait for a timer, and need a second packet.
+func (t *Transport) tryImmediateFlush(f *flusher) bool {
+	if f.isBatchOpen {
+		return true
+	}
 	now := time.Now()
 	if len(f.queues) > 0 || f.pacer.GetDelay(now) > 0 {
 		return false
 	}
 	f.pacer.StartBatch(now)
+	f.isBatchOpen = true
+	t.config.Defer(func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		f.isBatchOpen = false
+	})
 	return true
 }
 
