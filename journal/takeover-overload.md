@@ -24,7 +24,7 @@ meets the queue. If replies are on time, the running takeovers lack a quorum and
 
 ## Each change alone
 
-Real processes, on a host with a load average of 60 to 140. Each row is one run, and the runs differ more by the host than by the limit.
+Real processes, on a host with a load average of 60 to 220. Each figure is one run, and the runs differ more by the host than by the limit.
 
 | Build | Moved streams | CPUs busy before | `no_quorum` | Resume p50; max, in s |
 |---|---|---|---|---|
@@ -32,6 +32,11 @@ Real processes, on a host with a load average of 60 to 140. Each row is one run,
 | Margins and retransmissions | 3,900 | 67%; 75% | 0; 0 | 2.3; 5.6, and 1.3; 7.0 |
 | And a constant limit of 128 | 3,900 | 86% | 0 | 2.0; 6.6 |
 | The final limit, with the node's event queue | 4,400 | 65% | 0 | 1.4; 4.1 |
+| The same | 5,000; 5,600 | 77%; 88% | 70; 648 | 2.4; 16.1, and 3.1; 15.7 |
+| d377db22, which also awaits delayed peers and paces connections and repair | 3,900, five runs | 72 to 84% | 0 in each | 0.9 to 1.5; 2.1, 3.1, 5.1, 3.7, 2.3 |
+| e3016393 | 4,900 | 89% | 0 | 1.8; 6.3 |
+
+Five further runs with 5,000 to 6,000 streams were late before the storm, and so do not count. The first, without the limit, had 618 `no_quorum`, and the others none.
 
 In the load model, eight nodes lose a region, and the nearest one has less CPU time than the others. Delays are each stream's worst, in s, for two seeds.
 
@@ -59,6 +64,13 @@ With 2,500 streams and the event queue, its effect was within the spread of the 
 - **A takeover's work is not handed to the client's next connection.** Without refusals, a client that gives up goes to another node. A new attempt needs its own Prepare anyway, beside which the
   fence costs no time, and the copy of a large tail already outlives its connection.
 - **The lease layer is not the storm's cost.** With its decoding and its store it took about 0.55 ms per takeover on all nodes together, 13% of their CPU time in the first 6 s. Decoding records was 5%.
+  A cache of 2,048 decoded records instead of 256 took the decodings per takeover from 21 to 16 in the model. That is about 1% of the storm's CPU time, so it was not kept.
+
+## Simulator
+
+702b67e3 failed 1 of 3,000 seeds, and the first change 3 of 4,000: [K1721](bugs/k1721-missing-object-during-an-outage.md), and once an oracle that overlooked a deletion on which a chosen record built.
+With the limit, 1 of 5,000 failed: at 0e70185d, in seed 4368, a healthy node moved its two sessions 3 s after another's power loss. That was not traced. d377db22 passed 3,000 other seeds.
+No seed has enough streams for the queue, so 2,000 more ran with a limit of 1, and passed.
 
 ## Cost
 
