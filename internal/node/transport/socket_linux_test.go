@@ -12,6 +12,7 @@ import (
 func TestUnacknowledgedDataBreaksTheConnection(t *testing.T) {
 	t.Parallel()
 	sender, receiver := newPair(t)
+	receiver.config.Submit = func(_ int, event func()) { receiver.loop.Run(event) } // The loop would queue half of the data.
 	startNodes(sender, receiver)
 	exchangeOnEveryLane(sender, receiver)
 	isBlocked := make(chan struct{})
