@@ -97,3 +97,20 @@ func TestLargeStreamAmongSmallOnesKeepsItsStandby(t *testing.T) {
 	c.RunFor(20 * time.Second)
 	require.Zero(t, adviceCount)
 }
+
+func TestLaggingReadersMoveToNoStarvedNode(t *testing.T) {
+	c := startCluster()
+	c.stallRepeatedly("a/2", 10*time.Second)
+	c.RunFor(2 * time.Second)
+	require.False(t, c.engines["a/1"].Peers.GetStatus("a/2").IsDelayed)
+	targets := map[topology.NodeID]bool{}
+	c.GetNode("a/1").Run(func() {
+		for range 10 {
+			c.engines["a/1"].Standby.OpenReaderSession(func() bool { return true }, func(advice standby.Advice) { targets[advice.MoveTo] = true })
+		}
+	})
+	c.RunFor(time.Second)
+	delete(targets, "")
+	require.NotEmpty(t, targets)
+	require.NotContains(t, targets, topology.NodeID("a/2"))
+}

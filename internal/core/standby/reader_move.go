@@ -105,7 +105,7 @@ func (s *Service) handleReaderAdvice(from env.Sender, message *readerAdvice) {
 func (s *Service) chooseReaderNode() topology.NodeID {
 	candidates := slices.DeleteFunc(s.Peers.ListReplicaCandidates(), func(node topology.NodeID) bool {
 		status := s.Peers.GetStatus(node)
-		return !s.canServeClients(node) || !s.Peers.IsHealthy(node) || status.IsDelayed || status.WasOutlier
+		return !s.canServeClients(node) || !s.Peers.IsHealthy(node) || status.IsDelayed || status.WasOutlier || s.Peers.IsStarved(node)
 	})
 	isInOtherRegion := func(node topology.NodeID) bool { return s.getNode(node).Region != s.getNode(s.env.Self).Region }
 	if inRegion := slices.DeleteFunc(slices.Clone(candidates), isInOtherRegion); len(inRegion) > 0 {

@@ -227,6 +227,12 @@ func (m *Monitor) isStarved(known *peer) bool {
 	return 2*fasterCount > len(m.replicaCandidates)
 }
 
+// IsStarved reports whether node has recently lacked CPU time, unlike most replica candidates.
+func (m *Monitor) IsStarved(node topology.NodeID) bool {
+	known, found := m.byID[node]
+	return found && m.isStarved(known)
+}
+
 // IsHealthy reports whether node takes new work.
 func (m *Monitor) IsHealthy(node topology.NodeID) bool {
 	known, found := m.byID[node]
