@@ -22,7 +22,9 @@ const (
 
 // Advice is protocol.Advice with nodes in place of their URLs.
 type Advice struct {
-	Standby, MoveTo     topology.NodeID
+	Standby, MoveTo topology.NodeID
+	// SecondStandby is the next best. Only the load model's clients use it.
+	SecondStandby       topology.NodeID
 	IsStalled, IsSparse bool
 	ReaderID            uint32
 }
@@ -85,6 +87,7 @@ func (s *Session) Close() {
 		s.service.departureTimes = append(s.service.departureTimes, s.service.env.Now())
 	}
 	s.assignStandby("", 0)
+	s.assignSecondStandby("")
 	s.closeReader()
 	s.service.sessions.Delete(s)
 }
@@ -123,6 +126,7 @@ func (s *Session) update() {
 	// A takeover soon has replicas, and a standby that is named before them would be replaced.
 	if s.publisher == nil || replicas != nil || s.advice.Standby != "" || s.waitTicks >= lateCommitTicks {
 		s.updateStandby(replicas)
+		s.updateSecondStandby(replicas)
 		s.skipTicks = updateTicks
 	}
 	if s.publisher == nil {
