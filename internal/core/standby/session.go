@@ -22,9 +22,7 @@ const (
 
 // Advice is protocol.Advice with nodes in place of their URLs.
 type Advice struct {
-	Standby, MoveTo topology.NodeID
-	// SecondStandby is the next best. Only the load model's clients use it.
-	SecondStandby       topology.NodeID
+	Standby, MoveTo     topology.NodeID
 	IsStalled, IsSparse bool
 	ReaderID            uint32
 }
@@ -87,7 +85,6 @@ func (s *Session) Close() {
 		s.service.departureTimes = append(s.service.departureTimes, s.service.env.Now())
 	}
 	s.assignStandby("", 0)
-	s.assignSecondStandby("")
 	s.closeReader()
 	s.service.sessions.Delete(s)
 }
@@ -126,7 +123,6 @@ func (s *Session) update() {
 	// A takeover soon has replicas, and a standby that is named before them would be replaced.
 	if s.publisher == nil || replicas != nil || s.advice.Standby != "" || s.waitTicks >= lateCommitTicks {
 		s.updateStandby(replicas)
-		s.updateSecondStandby(replicas)
 		s.skipTicks = updateTicks
 	}
 	if s.publisher == nil {

@@ -18,11 +18,10 @@ const dialStagger = 100 * time.Millisecond
 
 // supervisor carries out the actions of a handoff.Detector. In its frames, a node's URL is the node's ID.
 type supervisor struct {
-	detector      *handoff.Detector
-	receivedAt    time.Duration
-	timer         env.Timer
-	standby       *socket
-	secondStandby *socket
+	detector   *handoff.Detector
+	receivedAt time.Duration
+	timer      env.Timer
+	standby    *socket
 	// watch belongs to the node of standby.
 	watch *standby.Watch
 	// dials are the sockets of the current round, and dialed is the first that opened.
@@ -43,8 +42,6 @@ func (p *Publisher) stopSupervision() {
 		p.timer.Stop()
 	}
 	p.standby.close()
-	p.secondStandby.close()
-	p.secondStandby = nil
 	p.stopDialing()
 	p.session, p.standby = nil, nil
 }
@@ -130,7 +127,6 @@ func (p *Publisher) handleAdvice(advice standby.Advice) {
 	if advice.Standby != "" && (p.standby == nil || p.standby.node.ID != advice.Standby) {
 		p.openStandby(advice.Standby)
 	}
-	p.openSecondStandby(advice.SecondStandby)
 	switch {
 	case advice.MoveTo == advice.Standby && p.detector.IsStandbyReady():
 		p.moveToStandby()
