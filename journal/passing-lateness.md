@@ -45,6 +45,10 @@ Those that stayed had a p99 of 839 ms.
 
 A node with 500 audio streams and 60% of the CPU time that they need moved 465 in the first second, and now at most 120. After a region's return, 0.9 s at 40% of the need moved 40 of 40 sessions, and now 8 to 15.
 
+The compound faults on those 60 nodes, in three seeds: the moves before the returns home fell from 163 to 88, and all moves from 410 to 290. **The p99 of the streams' worst delay did not change** (1,439 and 1,415), nor did the ejections.
+
+On real processes, in one run each, a storm of 3,900 small streams on four CPUs had 5,647 handoffs before and 3,900 after, which is the minimum. The resumes' p99 fell from 6.7 to 3.3 s. Neither its ramp nor its end moved a session.
+
 **Cost,** in the worst stream of a node that is really too slow, on the same six seeds:
 
 | Scenario | Before | After |
@@ -64,3 +68,21 @@ The median moved stream takes about 17 ms longer, because more standbys are no r
 | Starved nodes last for every copy, ahead of the keys for load | The others' p99 was 1,223, against 1,138. |
 | The peak without the deduction, fading in 20 s | One pause of 300 ms replaced standbys, and a host that had recovered got none back within 30 s. |
 | Growth counted from a lateness of 60 ms | Where all hosts stall, sessions are rarely below that, so the growth seemed low: 1,970 for 1,783 ms. |
+| Sharing a target's room among the late neighbors, and refusing a delayed target while most are on time | No gain, where 6 of 30 nodes fall to 35% of their need at one instant. See below. |
+
+## A second standby
+
+The commit "Try a second standby in the load model" gives each client a watch on the next best node too. The client moves there if that node reports the silence 60 ms before the first. The next commit removes it. Means of five seeds:
+
+| Scenario | Moved p99: one standby; two | Others' p99 |
+|---|---|---|
+| A standby loses half its CPU time at the moment of the storm (K1211) | 2,731; **1,569**. The worst seed: 4,095; 4,354 | 401; 403 |
+| Bursty hosts | 970; 994 | 952; 1,100 |
+| Crowded hosts | 1,437; 1,464 | 889; 1,071 |
+
+It gains only where nothing could predict the starvation, and the real hosts were starved for tens of seconds. It costs 80% more handshakes, a connection per stream, and a change of the protocol and of each client.
+
+## What remains
+
+Nodes that turn slow at the same instant do not know of each other, because the reports wait in their own queues for about 0.5 s. With 6 of 30, the fullest target then has 38 to 45 sessions where one sender would stop at 30,
+and in two of eight seeds some streams were about 4 s late. In the traced one they had gone to another of the six. A client does not abandon a pending dial for newer advice, so the owner cannot correct that.
