@@ -44,6 +44,19 @@ streams, whose median delay was 1,009 where the p99 of all was 1,084.
 replica time to reply, which drops that tail. A rebuilt one was instead written through the congested links, in 5 to 7 s. The writer's own reply
 therefore has no headers, which gives 8.4 s.
 
+## A tail that begins with an acked chunk
+
+An ack leaves the owner at the commit, and the watermark only with the next chunk. A tail therefore often begins with a chunk that the encoder does not resend, and the
+rebuild failed. That hit a standby whose own copy trails or that has none: 0.6% of the takeovers on the model's crowded hosts, for 140 to 490 ms, and 1.1% on full uplinks, for 250 to 830.
+Every fetch of those runs had that cause. On 150 real nodes, two of the 14 slowest streams fetched for 500 ms.
+
+The cut now counts the `Hello`'s acked offset, if a header of the longest reply ends there. `A-acked-cut` in `protomodel` has that rule. On crowded hosts no fetch remains,
+and the mean p99 of six seeds fell from 1,224 to 1,159 ms, and the worst seed's from 1,549 to 1,256.
+
+**Cost.** The rule trusts the session's own encoder. One that reports an unacked chunk as acked can have up to 512 KiB of its stream sealed with one copy, until repair adds the others.
+`noS4AckedOffset` shows that. A reply with the acked chunk's payload would need no trust, but fits the control lane only below 650 kbps. Counting the acked offset for the
+standby's own copy too changed no figure.
+
 ## Rejected
 
 | Design | Result |
@@ -61,3 +74,17 @@ those runs, and 87 on a saturated host. In the model an unsafe prototype gained 
 It was not built. If the new owner died with its record accepted and its copy incomplete, acked bytes would be only in the old segment, beyond its
 sealed end. The record would have to keep that segment recoverable until a further version, and expiry, release, the witness, deletion (S7)
 and declarations (D1) would have to spare it.
+
+An unsafe prototype that copies no tail at all bounds the gain: on crowded hosts, the mean p99 of nine seeds fell from 1,157 to 1,080 ms.
+
+On uplinks that carry 1.3 times the required copies after a storm, three quarters of the takeovers write a tail, and the p99 is 2.3 s. The slowest tails wait up to 1.1 s behind other
+streams' backlogs, on a link that has lost a packet in slow start. None of these changes gained more than the seeds vary:
+
+| Change | Seeds | Mean p99 before | After |
+|---|---|---|---|
+| Both remote copies are required until a takeover's first commit | 6 | 2,261 | 2,208 |
+| The third copy becomes required once its link is 100 ms faster | 6 | 2,261 | 2,381 |
+| Owners roll away from a region as soon as a standby finds it silent | 6 | 2,261 | 1,974 |
+| The pacer's floor is 1.15 times the sessions' bitrates, in place of 1.6 | 6 | 2,261 | 1,950 |
+| The same, on more seeds and a later commit | 15 | 2,429 | 2,432 |
+| Both the early roll and the lower floor | 6 | 2,261 | 2,174 |
