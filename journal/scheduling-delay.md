@@ -30,7 +30,7 @@ A rule that third copies ignore nothing while the node's sessions have a backlog
 sessions, but the later rules for moves do that too. On stalling hosts it raised the others' p99 from 863 to 1,003 ms, and the handoffs from 1.04 to 1.10.
 
 A node whose own work fills its CPU has late ticks too, and the ignored delay then fed itself: 25 s after "CPU starvation" the worst backlog was 228 ms instead of 133, and after the storm of small streams 363 instead of 172.
-A node therefore reports only its stretch once ten ticks in a row were late or found its sessions 200 ms behind. The first condition alone gave 186 and 171.
+A node therefore reports only its stretch once all ticks of a second were late, or found its sessions 200 ms behind. That gives 133 and 171. Counting ten ticks instead gave 186, since a starved node has few.
 
 The limit in bytes is for links that are really full. These are 5 seeds of 15 such hosts with 67 streams of 6 Mbps, and uplinks of 1.2 times their need:
 

@@ -59,9 +59,8 @@ type Controller struct {
 	// hasUplinkQueue stops optional traffic a tick before the ceiling, which ignores the stall of a single tick.
 	hasUplinkQueue bool
 	disk           diskMonitor
-	// schedulingDelay is the highest recent sample of updateSchedulingDelay.
-	schedulingDelay time.Duration
-	lateTickCount   int
+	// schedulingDelay is the highest recent sample of updateSchedulingDelay, and punctualAt its last tick without a backlog.
+	schedulingDelay, punctualAt time.Duration
 	// received is the growth of the open segments here, whether or not their copies keep up.
 	received   rate
 	timerDelay timerDelay

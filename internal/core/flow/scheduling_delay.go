@@ -6,21 +6,20 @@ const (
 	// maxSchedulingBytes bounds what ignoring a scheduling delay adds to a real queue. A link of 1 Gbit/s drains it in 8 ms.
 	// It covers 200 ms of 67 streams of 600 kbps, and 20 ms at 6 Mbps, where the link may well be full.
 	maxSchedulingBytes = 1 << 20
-	// Between the stalls of a host, some ticks are within maxPunctualDelay, and its sessions catch up. After maxLateTicks
+	// Between the stalls of a host, some ticks are within maxPunctualDelay, and its sessions catch up. After saturationTime
 	// without such a tick, the node's own work fills its CPU. That is a queue, which third copies would otherwise keep.
-	maxPunctualDelay, maxLateTicks = 3 * time.Millisecond, 10
+	maxPunctualDelay, saturationTime = 3 * time.Millisecond, time.Second
 )
 
 // updateSchedulingDelay records how long a transfer may wait on this node for a CPU, and for a batch interval that a busy
 // host has stretched. See journal/scheduling-delay.md.
 func (c *Controller) updateSchedulingDelay(elapsed time.Duration) {
 	tickDelay, stretch := elapsed-TickInterval, max(0, c.pacer.batchInterval-minBatchDuration)
-	c.lateTickCount++
 	if tickDelay <= maxPunctualDelay && c.sessions.ages[0] < LateThreshold {
-		c.lateTickCount = 0
+		c.punctualAt = c.env.Now()
 	}
 	c.schedulingDelay = max(min(tickDelay+stretch, LateThreshold), time.Duration(smooth(float64(c.schedulingDelay), 0, elapsed, lateMemory)))
-	if c.lateTickCount >= maxLateTicks {
+	if c.env.Now() > c.punctualAt+saturationTime {
 		c.schedulingDelay = stretch
 	}
 }
