@@ -22,7 +22,7 @@ type link struct {
 	isRetired   bool
 	// dialer adds connections. It is separate from that of the queue, so it never delays a new link.
 	dialer
-	lastWriteTime time.Time
+	lastWriteTime, stallCheckTime time.Time
 	// hasWriter is set while a goroutine writes. It owns striper and nextSendSequence.
 	hasWriter bool
 	// striper is nil if the link has only one connection.
