@@ -37,7 +37,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1633 | The status page replays another broadcast | `#formatReplayURL` in `player.js` gives only `start_offset`, and the page can miss the state `ended`. | None |
 | K1634 | The status page shows stale states | `stream_list.js` fetches recordings once, and `describeTrim` uses an old status. | None |
 | K1640 | A node without data connections accepts streams | `Monitor.CanReachWriteQuorum` counts a peer by the heartbeats of its control connection. | `sim.TestKnownIssueNodeWithoutDataConnectionsRefusesAHello` |
-| K1641 | Resumes are slow after a partition | `peer.retireBrokenLink` leaves data connections in TCP's backoff for 20 s, unless the control connection breaks. | None |
 | K1642 | The last chunks of a half-connected owner are late | By the code, `stream.queryOwner` waits on dead control connections, and nobody seals a segment whose owner is still heard. | None |
 | K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |
 | K1646 | A stalled SRT reader stays connected | `sender.handleReplies` resets its timeout at any packet. | `srt.TestKnownIssueReaderThatAcceptsNothingIsDisconnected` |
