@@ -40,7 +40,7 @@ func (s *Service) checkRegions() {
 	counts, totalRate, totalMeanRate := s.countRegionDeliveries(), uint64(0), uint64(0)
 	for name, count := range counts {
 		region, found := s.regions[name]
-		if found {
+		if found && count >= region.deliveryCount { // The count falls when a node leaves the map.
 			region.rate = rateWindowTicks * (count - region.deliveryCount)
 			region.meanRate = (region.meanRate*(rateWindowTicks-1) + region.rate) / rateWindowTicks
 		}
