@@ -218,6 +218,31 @@ func TestBrowserStatusPagePlayerNamesTheCauseOfAnError(t *testing.T) {
 	cluster.runStatusScenario("explainPlayerErrors", nil)
 }
 
+func TestBrowserStatusPageReplaysOneWholeBroadcastAfterTheNextBegins(t *testing.T) {
+	t.Parallel()
+	for _, state := range []protocol.StreamState{protocol.StreamDisconnected, protocol.StreamEnded} {
+		t.Run(string(state), func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			endStream := func() { cluster.startClient(cluster.Nodes, "end", "news").requireSuccess() }
+			disconnect := cluster.startFrames(encodeFrameChunks(t, "-t 150 -s 160x90"), 15*time.Second)
+			waitUntil(t, "the playlist has five segments", func() bool { return cluster.countListedSegments() >= 5 })
+			disconnect()
+			if state == protocol.StreamEnded {
+				endStream()
+			}
+			cluster.waitForStream(cluster.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.State == state })
+			cluster.runStatusScenario("replayAcrossAMissedEnd", browserActions{"start the next broadcast": func() (string, error) {
+				endStream()
+				_, playlist := cluster.sendRequest(cluster.Nodes[4], http.MethodGet, "/v1/streams/news/hls/replay.m3u8")
+				cluster.startFrames(encodeFrameChunks(t, "-t 150 -s 160x90"), 15*time.Second)
+				cluster.waitForStream(cluster.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.BroadcastStartOffset > 0 })
+				return fmt.Sprint(strings.Count(string(playlist), "#EXTINF")), nil
+			}})
+		})
+	}
+}
+
 func TestBrowserStatusPageReplaysTheLatestBroadcast(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -27,14 +27,13 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1617 | hls.js loops in an outage | `addFrameToPart` assigns audio by arrival, so the edge that hls.js computes precedes its position. | None |
 | K1618 | A blocking reload lacks its segment | `Service.GetPlaylist` waits 0.6 target durations even while the stream advances. | `llhls.TestKnownIssueBlockingReloadWaitsWhileTheStreamAdvances` |
 | K1619 | Players in one page share six connections | `newHTTPServer` allows only HTTP/1.1. | `api.TestKnownIssueServerAcceptsHTTP2` |
-| K1625 | Adjacent clips overlap | A session's first chunk has the time of its receipt, and no later one may be dated after its own. A burst at the start thus overlaps the next date, and `omitReplayOverlaps` omits every later date of the session. Dating the first chunk earlier would change what a time means. | `hls.TestKnownIssueReplayDatesEqualChunkTimesAfterABurst` |
+| K1625 | Adjacent clips overlap | A session's first chunk has the time of its receipt, and no later one may be dated after its own. A burst at the start thus overlaps the next date, and `omitReplayOverlaps` omits every later date of the session. Dating the first chunk or its segment earlier would change what a time means, and dates that 0.4 has listed. | `hls.TestKnownIssueReplayDatesEqualChunkTimesAfterABurst` |
 | K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |
 | K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | `forward.TestKnownIssueRunFailsIfATargetRefusesAllMedia` |
 | K1629 | The example backend previews another broadcast | `transcodePreview` reads from the latest keyframe, and ignores the event's broadcast. | None |
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
 | K1631 | A client raises the alert for lost data | The takeover counts an unproven `acked_offset` in `baton_data_loss_refusals_total`. | `sim.TestKnownIssueUnprovenAckedOffsetRaisesNoAlert` |
 | K1632 | `broadcast.resumed` has another epoch than the next chunk | Not traced; `baton-sim replay 900819935660` showed it in 0.4, but not since. | None |
-| K1633 | The status page replays another broadcast | `#formatReplayURL` in `player.js` gives only `start_offset`, and the page can miss the state `ended`. | None |
 | K1634 | The status page shows stale states | `stream_list.js` fetches recordings once, and `describeTrim` uses an old status. | None |
 | K1640 | A node without data connections accepts streams | `Monitor.CanReachWriteQuorum` counts a peer by the heartbeats of its control connection. | `sim.TestKnownIssueNodeWithoutDataConnectionsRefusesAHello` |
 | K1642 | The last chunks of a half-connected owner are late | By the code, `stream.queryOwner` waits on dead control connections, and nobody seals a segment whose owner is still heard. | None |

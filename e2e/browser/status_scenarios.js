@@ -266,6 +266,27 @@ const scenarios = {
   },
 
   // A status without the first byte stands for a broadcast of which retention has removed only a part.
+  // The page gets no status between the end of one broadcast and the start of the next.
+  async replayAcrossAMissedEnd(page) {
+    const video = page.locator("video");
+    await submitText(page, "Stream name", "news");
+    await waitForText(page, "#player-caption", "Replay.");
+    await waitForReplayFromStart(page);
+    await video.evaluate((/** @type {HTMLVideoElement} */ video) => video.pause());
+    await page.route(/\/v1\/streams\/news$/, (route) => route.abort());
+    await waitForText(page, "#player-caption", "unknown");
+    const expectedCount = Number(await requestAction("start the next broadcast"));
+    await page.unrouteAll({ behavior: "wait" });
+    await waitForText(page, "#player-caption", "Replay. The stream is still being published.");
+
+    const source = await page.waitForFunction(() => document.getElementsByTagName("video")[0].getAttribute("src"));
+    for (const url of [await source.jsonValue(), await page.getByRole("link", { name: "Replay playlist" }).getAttribute("href")]) {
+      const playlist = await (await page.request.get(new URL(url ?? "", server).href)).text();
+      assert.equal(playlist.match(/#EXTINF/g)?.length, expectedCount, playlist);
+      assert.match(playlist, /#EXT-X-ENDLIST/);
+    }
+  },
+
   async replayTrimmedStream(page) {
     await submitText(page, "Stream name", "news");
     await waitForText(page, "#player-caption", "The stream has ended. Retention or a deletion has removed all of its video.");

@@ -1,6 +1,7 @@
 // The fields of protocol/status.go that the page uses.
 
 export interface StreamStatus {
+  name: string;
   state: "live" | "disconnected" | "ended";
   epoch: number;
   owner: string;

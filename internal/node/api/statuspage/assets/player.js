@@ -18,8 +18,9 @@ export class Player {
   #status;
   /**
    * Is undefined while the player is live. It has an ended broadcast from the list, or the status of the
-   * latest broadcast when its replay began, or at its latest stop since.
-   * @type {{ broadcast: Broadcast } | { status: StreamStatus } | undefined}
+   * latest broadcast when its replay began, or at its latest stop since. hasMissedEnd says that the next
+   * broadcast has begun, although no status showed the end of this one.
+   * @type {{ broadcast: Broadcast } | { status: StreamStatus, hasMissedEnd?: boolean } | undefined}
    */
   #replay;
   /** Where the replay continues when it is loaded again, in seconds. */
@@ -40,7 +41,9 @@ export class Player {
   followStatus(stream) {
     const replayed = this.#replay && "status" in this.#replay ? this.#replay.status : undefined;
     // A replay has a fixed end, which moves once its broadcast stops. After a trim its times would differ.
-    const isSameRange = replayed && replayed.broadcast_start_offset === stream.broadcast_start_offset && getFirstOffset(replayed) === getFirstOffset(stream);
+    const hasSameStart = replayed && stream.start_offset <= getFirstOffset(replayed);
+    const isSameRange = hasSameStart && replayed.broadcast_start_offset === stream.broadcast_start_offset;
+    if (hasSameStart && !isSameRange && replayed.state !== "ended") this.#replay = { status: replayed, hasMissedEnd: true };
     const hasStarted = this.#position > 0 || this.#video.played.length > 0;
     if (stream.state !== "live" && (!this.#status || isSameRange || (replayed && !hasStarted))) this.#replay = { status: stream };
     if (stream.state === "live" && replayed && replayed.state !== "live" && !hasStarted) this.#replay = undefined;
@@ -67,7 +70,8 @@ export class Player {
   /** @param {StreamStatus} stream */
   #render(stream) {
     const replay = this.#replay;
-    const url = !replay ? this.#formatLiveURL(stream) : "status" in replay ? this.#formatReplayURL(replay.status) : this.#formatURL("replay", { broadcast: replay.broadcast.id });
+    const broadcast = replay && "broadcast" in replay ? replay.broadcast.id : formatBroadcastID(replay?.status ?? stream);
+    const url = !replay ? this.#formatLiveURL(stream) : "status" in replay && !replay.hasMissedEnd ? this.#formatReplayURL(replay.status) : this.#formatURL("replay", { broadcast });
     if (url !== this.#url) {
       const isPaused = Boolean(replay) && this.#video.paused && this.#video.played.length > 0 && this.#url !== "";
       this.stopPlayback();
@@ -76,7 +80,7 @@ export class Player {
     }
     const subject = replay && "broadcast" in replay ? `Replay of ${formatTime(replay.broadcast.started_at)}` : "Replay";
     setChildren("player-caption", describePlayback(stream, replay && subject) + (replay && "status" in replay ? describeTrim({ ...replay.status, start_offset: stream.start_offset }) : ""));
-    const replayLink = this.#renderLink("replay", "Replay playlist", replay && "broadcast" in replay ? { broadcast: replay.broadcast.id } : {});
+    const replayLink = this.#renderLink("replay", "Replay playlist", { broadcast });
     setChildren("playlist-links", this.#renderLink("index", "Live playlist", {}), " · ", replayLink);
     this.#modeButton.hidden = Boolean(replay) && stream.state !== "live";
     setChildren("player-mode", replay ? "Watch live" : "Replay");
@@ -106,14 +110,14 @@ export class Player {
 
   /**
    * Browsers treat a playlist without EXT-X-ENDLIST as live. An end_offset below the committed
-   * offset adds that tag.
+   * offset adds that tag. Without an end_offset, the playlist would continue with the next broadcast.
    * @param {StreamStatus} stream
    */
   #formatReplayURL(stream) {
     const startOffset = stream.broadcast_start_offset ?? 0;
-    const endOffset = stream.committed_offset - 1;
+    const endOffset = stream.committed_offset - (stream.state === "ended" ? 0 : 1);
     const range = { start_offset: String(startOffset) };
-    return this.#formatURL("replay", stream.state === "ended" || endOffset <= startOffset ? range : { ...range, end_offset: String(endOffset) });
+    return this.#formatURL("replay", endOffset <= startOffset ? range : { ...range, end_offset: String(endOffset) });
   }
 
   /**
@@ -132,6 +136,11 @@ export class Player {
   #renderLink(playlist, text, parameters) {
     return createElement("a", { href: this.#formatURL(playlist, parameters), title: "Allows reading only this stream, until your token expires" }, text);
   }
+}
+
+/** @param {StreamStatus} stream */
+function formatBroadcastID(stream) {
+  return `${stream.name}~${stream.broadcast_start_offset ?? 0}`;
 }
 
 /** @param {StreamStatus} stream */
