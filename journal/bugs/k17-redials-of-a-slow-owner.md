@@ -123,3 +123,5 @@ The host decides more than any of these. Without redirects, admission and ejecti
 
 At 278960d, the half storm with 10% more streams gave 17.3, 3.7 and 2.3 s, and recovered each time. **K17 stays open** for a host that lacks the CPU time:
 busy nodes are then late beside idle ones, and move thousands of sessions, although all share the same cores.
+
+The storm that never ended in release 0.4 was a convoy at the loop's mutex. See [the event queue](../event-queue.md).

@@ -212,19 +212,6 @@ func BenchmarkRun(b *testing.B) {
 	}
 }
 
-func BenchmarkRunFromManyGoroutines(b *testing.B) {
-	loop := NewLoop()
-	b.SetParallelism(500)
-	b.RunParallel(func(iterations *testing.PB) {
-		for iterations.Next() {
-			loop.Run(func() {
-				for startedAt := loop.Now(); loop.Now()-startedAt < 10*time.Microsecond; {
-				}
-			})
-		}
-	})
-}
-
 func BenchmarkTimer(b *testing.B) {
 	loop := NewLoop()
 	for b.Loop() {
