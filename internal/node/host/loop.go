@@ -71,7 +71,7 @@ func (l *Loop) Run(event func()) { l.addEvent(eventqueue.PriorityInProgress, que
 func (l *Loop) RunNew(event func()) { l.addEvent(eventqueue.PriorityNew, queuedEvent{run: event}) }
 
 // Submit is like Run, but waits for a busy loop only beyond maxSubmittedBytes. event retains byteCount bytes,
-// and precedes the events of later calls.
+// and precedes the events of later calls, except those of RunNew and Await.
 func (l *Loop) Submit(byteCount int, event func()) {
 	l.addEvent(eventqueue.PriorityInProgress, queuedEvent{run: event, quota: &l.availableBytes, cost: env.QueueOverheadBytes + byteCount})
 }
