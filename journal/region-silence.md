@@ -59,3 +59,11 @@ A standby with owners in only one site of the region gains nothing. That is comm
 | A promise and a fence that the standby can withdraw | Promises merge by their maximum (L5), so a withdrawal needs another register format. |
 | One round that is conditional on the stored revision | A later majority could see that record at one acceptor and the owner's next version at another, and either may be chosen. |
 | Acks for the bytes below the cut, before the proposal | An owner's roll that only a minority has accepted may still seal below them (S5). |
+| Ping the region's other nodes only after a second of silence | On 600 nodes, packets to the lost region were about 12% of a neighbor's in the first second. But its nodes then become replica candidates in turn: a prototype raised the dials from 28 to 46 per node in the model's storm on 180 nodes. |
+| A new session's `Prepare` during the round trip of its `Session` frame | It saves 40 to 60 ms of 570. A client that only checks its token would leave a promise, which makes the later start back off. |
+| Early data for a new session | It would save up to the last 140 ms of a start, and 280 at p99. A client that loses its first `Resume` must then learn the session's start, also after a crash, and whether a refused session ever began. |
+
+## On 600 nodes
+
+In one run at 600 kbps, clients left after 251 ms at p50 and 382 at p99, against 312 and 447 for 0.4 on other machines. The worst ack delay was higher all the same: 968 and 2,714, against 893 and 1,670.
+The slowest 1% waited 366 ms for the fence and 1,162 for the first commit, on machines whose tunnels passed up to 58,000 packets per second. A fence needs the one other replica that survives, so no majority hides that machine.
