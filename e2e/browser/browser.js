@@ -37,14 +37,23 @@ export async function runInBrowser(test, options = {}) {
 }
 
 /**
- * Waits until the page's video has played for secondCount more seconds, or has failed.
+ * Waits until the page's video has played for secondCount more seconds, or has failed. A jump does not count,
+ * such as Chromium's to a live window that has moved during a slow join.
  * @param {import("playwright-core").Page} page
  * @param {number} secondCount
  */
 export async function waitForPlayback(page, secondCount) {
   const video = await page.evaluateHandle(() => document.getElementsByTagName("video")[0]);
   await page.waitForFunction((video) => video.played.length > 0, video);
-  const endTime = (await video.evaluate((video) => video.currentTime)) + secondCount;
-  await page.waitForFunction(({ video, endTime }) => video.currentTime >= endTime || video.error, { video, endTime });
+  const progress = await video.evaluateHandle((video, secondCount) => ({ time: video.currentTime, endTime: video.currentTime + secondCount, polledMs: performance.now() }), secondCount);
+  await page.waitForFunction(
+    ({ video, progress }) => {
+      const surplusSeconds = video.currentTime - progress.time - (performance.now() - progress.polledMs) / 1000;
+      if (surplusSeconds > 1) progress.endTime += surplusSeconds;
+      Object.assign(progress, { time: video.currentTime, polledMs: performance.now() });
+      return video.currentTime >= progress.endTime || video.error;
+    },
+    { video, progress },
+  );
   assert.equal(await video.evaluate((video) => video.error?.message), undefined);
 }

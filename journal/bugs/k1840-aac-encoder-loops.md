@@ -16,3 +16,7 @@ An end waits for an audio or video encoder only while it returns frames.
 
 **Cost.** 1.64.0 has one frame in its worker at a time instead of two, so it falls behind if the page's round trip to the worker averages over 21 ms.
 A replacement loses the 10 s that the stalled encoder held. Mediabunny cannot stop a worker that spins.
+
+**Other browser tests under contention.** `waitForPlayback` took a jump of the position for playback, so a slow join could fail with "no video was decoded"; it now counts no jump. That cause is inferred from players
+that were at 32 s with 50 frames. Each window also loaded Chromium's address bar, which was two thirds of a launch's CPU time. With four tests on 4 CPUs of a host that is overloaded fivefold or more,
+the tests with 12 pages or with every sample at once still exceed their time limits while they make progress.
