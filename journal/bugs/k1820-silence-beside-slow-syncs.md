@@ -4,9 +4,10 @@
 
 **Cause.** A third copy trails when its disk turns slow, so only a roll replaces the second. `Monitor.detectSilence` needed the silent link to be three
 times as slow as the others, of which the slow disk was the only one, and no general shortage, which slow disks can cause. The roll then waited for a timeout.
+On real processes, the roll also chose another node of the silent region whenever the only other candidates were new: placement ranked both as not warm.
 
-**Fix.** A node is also silent if it alone owes a pong (`Monitor.isSilentAlone`). Pongs wait for no disk.
+**Fix.** A node is also silent if it alone owes a pong (`Monitor.isSilentAlone`). Pongs wait for no disk. A new candidate ranks before a silent region.
 
-**Test.** `TestSlowSyncsDoNotDelayTheRollAroundAFailedRoute`: 1.15 to 2.12 s before, 0.72 to 0.85 after.
+**Tests.** `TestSlowSyncsDoNotDelayTheRollAroundAFailedRoute`: 1.15 to 2.12 s before, 0.72 to 0.85 after. `TestPlacementPrefersANewCandidateToTheRegionOfASilentOne`.
 
 **Cost.** While a link is silent and its node owes a pong, each neighbor gets a ping every 90 ms.

@@ -24,3 +24,6 @@ func (m *Monitor) isSilentAlone(silent *peer) bool {
 	}
 	return balance > 0
 }
+
+// isInSilentRegion is stronger evidence of a failure than the lack of isWarm, which any new replica candidate shows.
+func (p *peer) isInSilentRegion() bool { return p.pongReceivedAt < p.clearedAt }

@@ -169,7 +169,8 @@ func (m *Monitor) ReportSilence(node topology.NodeID) {
 	silent.silentAt, m.silentPeers = m.env.Now(), append(m.silentPeers, silent)
 	for _, known := range m.peers {
 		if known.Region == silent.Region {
-			known.warmAt = max(known.warmAt, m.env.Now()+known.status.RoundTrip/2+time.Millisecond) // An earlier pong may be on its way.
+			known.clearedAt = m.env.Now() + known.status.RoundTrip/2 + time.Millisecond // An earlier pong may be on its way.
+			known.warmAt = max(known.warmAt, known.clearedAt)
 			m.ProbeNode(known.ID)
 		}
 	}
