@@ -97,6 +97,9 @@ func (o *Owner) shouldRoll() bool {
 	if committed := o.writer.GetCommitted(); committed >= o.rollAtOffset || now >= o.rollAt && committed > o.chosen.SealedEnd {
 		return true
 	}
+	if o.writer.GetUncommittedAge() >= flow.LateThreshold && o.service.peers.CanReplaceSilentReplica(o.chosen.Open.Replicas) {
+		return true // Only commits pay for the retry budget, and these wait for the roll.
+	}
 	responsiveCount, failedCount := o.writer.CountReplicas()
 	isCheckDue := now >= o.checkPlacementAt || o.writer.GetUncommittedAge() >= o.lateness.threshold
 	if responsiveCount >= record.WriteQuorum && (!isCheckDue || failedCount == 0 && o.service.peers.IsShortageGeneral() && !o.service.flow.CanRetry()) {

@@ -20,24 +20,35 @@ func blockLinks(c *Cluster, senders, receivers []*world.Node) {
 	}
 }
 
-// The failed route carries the second copies of its owners, and the slow site has their third.
+// measureFailedRoute returns the worst ack delay of streams in regions[0]. Their route to regions[1], which has their
+// second copy, fails routeDelay after the syncs of regions[2], which has their third, have turned slow.
+func measureFailedRoute(regions [3]string, routeDelay time.Duration) time.Duration {
+	c := StartCluster(Config{Seed: 1, RegionCount: 5, SiteSizes: []int{2}, Machine: Machine{Cores: 4}})
+	owners, receivers, slow := c.ListNodes(regions[0]), c.ListNodes(regions[1]), c.ListNodes(regions[2])
+	c.StartPublishers(Offer{Count: 8, Media: Media{BytesPerSecond: 250_000, ChunkInterval: 40 * time.Millisecond, KeyframeRatio: 5}, Nodes: owners, Spread: time.Second})
+	c.RunFor(4 * time.Second)
+	c.SetSyncLatency(500*time.Millisecond, slow...)
+	c.RunFor(routeDelay)
+	c.Publishers.ResetDelays()
+	blockLinks(c, owners, receivers)
+	blockLinks(c, receivers, owners)
+	c.RunFor(3 * time.Second)
+	return c.Publishers.GetAckDelay(100)
+}
+
 func TestSlowSyncsDoNotDelayTheRollAroundAFailedRoute(t *testing.T) {
 	for _, regions := range [][3]string{{"north", "central", "east"}, {"central", "north", "west"}, {"east", "north", "south"}, {"south", "east", "west"}} {
 		t.Run(fmt.Sprint(regions), func(t *testing.T) {
 			t.Parallel()
-			c := StartCluster(Config{Seed: 1, RegionCount: 5, SiteSizes: []int{2}, Machine: Machine{Cores: 4}})
-			owners, receivers, slow := c.ListNodes(regions[0]), c.ListNodes(regions[1]), c.ListNodes(regions[2])
-			c.StartPublishers(Offer{Count: 8, Media: Media{BytesPerSecond: 250_000, ChunkInterval: 40 * time.Millisecond, KeyframeRatio: 5}, Nodes: owners, Spread: time.Second})
-			c.RunFor(4 * time.Second)
-			c.SetSyncLatency(500*time.Millisecond, slow...)
-			c.RunFor(700 * time.Millisecond)
-			c.Publishers.ResetDelays()
-			blockLinks(c, owners, receivers)
-			blockLinks(c, receivers, owners)
-			c.RunFor(3 * time.Second)
-			require.Less(t, c.Publishers.GetAckDelay(100), time.Second)
+			require.Less(t, measureFailedRoute(regions, 700*time.Millisecond), time.Second)
 		})
 	}
+}
+
+// The two late regions make the shortage general, and the first rolls spend the retry budget.
+func TestRollAroundAFailedRouteNeedsNoRetryBudget(t *testing.T) {
+	t.Parallel()
+	require.Less(t, measureFailedRoute([3]string{"north", "central", "east"}, 600*time.Millisecond), time.Second)
 }
 
 // The publishers return during the first second of the partition, when heartbeats do not show it yet.
