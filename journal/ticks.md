@@ -114,19 +114,25 @@ The cause was [BBR's probe of the round trip](bbr-probe.md). One of the two runs
   first is the whole target queue of third copies, and the second triples a storm's flushes. Both were removed by reasoning, without a measurement of their own.
 - A tick that found no input ended the ticks, even while an earlier one was blocked in a reader with the flush and the disk batch held.
 
-## Polling at a stretched interval
+## Polling at a stretched interval (removed)
 
-Peers were not polled above 50% host CPU, which is where 600 nodes ran, because owners took the wait for a queue. Acks now [report the stretch](scheduling-delay.md), so they are polled there too.
+Peers were not polled above 50% host CPU, which is where 600 nodes ran, because owners took the wait for a queue. Once acks [reported the stretch](scheduling-delay.md), faf5c088 polled them there too.
 Eight nodes had 67 streams of 300 kbps each, on packets. Each pair ran at the same time on the same cores, with a fixed host utilization.
 
 | Utilization; interval before and after | Cores per node | Switches per second | Ack p50, ms |
 |---|---|---|---|
 | 60%; 20 and 20 ms | 0.213; 0.168 | 2,735; 1,610 | 95; 98 |
 | 90%; 40 and 40 ms | 0.177; 0.146 | 2,215; 1,403 | 111; 123 |
-| **60%; 20 and 17 ms (kept)** | 0.218; 0.186 | 2,572; 1,688 | 97; 98 |
-| **90%; 40 and 30 ms (kept)** | 0.180; 0.160 | 2,255; 1,478 | 111; 113 |
+| **60%; 20 and 17 ms** | 0.218; 0.186 | 2,572; 1,688 | 97; 98 |
+| **90%; 40 and 30 ms** | 0.180; 0.160 | 2,255; 1,478 | 111; 113 |
 
-So the interval now stretches to three times its length instead of four, which returns the latency. The first guess for those 12 ms was a disk batch out of phase with the tick, but starting one at every tick changed nothing.
+That commit also stretched the interval to three times its length instead of four, which returned the latency. The first guess for those 12 ms was a disk batch out of phase with the tick, but starting one at every tick changed nothing.
+
+**Both were removed after a run on 600 nodes,** in which the moved streams' p99 rose from 1.7 to 2.7 s. That run had other hosts and many other changes, so their share is not known. But two costs do not show on emulated links:
+
+- The kernel acknowledges a single segment only when it is read. With an MTU of 60,000, a batch is one segment, so polling adds to TCP's round trip: 21.5 ms against 1.5 on loopback, with reads every 37 ms. A rise of 15 ms counts as a
+  queue on the path, which ends the allowance for pacing, and lets a few retransmissions limit the link. With an MTU of 1,500 the round trip did not change.
+- Those machines are limited by the packets of their tunnel, not by Baton's CPU time, and the shorter interval sends up to a third more batches.
 
 ## One flush for the control messages of an event
 

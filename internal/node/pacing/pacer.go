@@ -28,7 +28,7 @@ type Pacer struct {
 
 // NewMediaPacer returns a pacer for chunks, whose acks wait for one batch to a peer and one sync.
 func NewMediaPacer(commitInterval time.Duration) Pacer {
-	return Pacer{MinInterval: commitInterval, MaxInterval: 3 * commitInterval}
+	return Pacer{MinInterval: commitInterval, MaxInterval: 4 * commitInterval}
 }
 
 // NewControlPacer returns a pacer for lease traffic, which a takeover waits for six times.

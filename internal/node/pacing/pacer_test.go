@@ -8,7 +8,7 @@ import (
 )
 
 func TestIntervalStretchesWithUtilization(t *testing.T) {
-	for utilization, expectedMilliseconds := range map[float64]float64{0: 10, 0.5: 10, 0.65: 20, 0.8: 30, 1: 30} {
+	for utilization, expectedMilliseconds := range map[float64]float64{0: 10, 0.5: 10, 0.65: 25, 0.8: 40, 1: 40} {
 		require.InDelta(t, expectedMilliseconds/1000, new(NewMediaPacer(10*time.Millisecond)).getInterval(utilization).Seconds(), 1e-6)
 	}
 }

@@ -99,7 +99,7 @@ func (s *PeerSocket) pollInput() bool {
 	p, now := s.poller, time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peers.advanceWindow(now, p.pacer.GetInterval(now))
+	p.peers.advanceWindow(now, p.pacer.MinInterval, p.pacer.GetInterval(now))
 	p.peers.recordInput(s, now)
 	if s.isPolled {
 		p.startTicks()
@@ -152,14 +152,15 @@ func (set *peerSet) listReaders() []*reader {
 	return readers
 }
 
-// advanceWindow also polls at a stretched interval, when the host needs the CPU time most. A chunk would wait as long for the disk's batch.
-func (set *peerSet) advanceWindow(now time.Time, interval time.Duration) {
-	tickCount := float64(now.Sub(set.windowStartTime)) / float64(interval)
+// advanceWindow ends the polling if the interval is stretched. A chunk has then waited that long at its owner, and
+// the owner would take a second such wait for a queue on the link.
+func (set *peerSet) advanceWindow(now time.Time, minInterval, interval time.Duration) {
+	tickCount := float64(now.Sub(set.windowStartTime)) / float64(minInterval)
 	if tickCount < windowTickCount {
 		return
 	}
 	inputsPerTick := float64(set.inputCount) / tickCount
-	set.isBusy = inputsPerTick >= startInputsPerTick || set.isBusy && inputsPerTick >= stopInputsPerTick
+	set.isBusy = interval == minInterval && (inputsPerTick >= startInputsPerTick || set.isBusy && inputsPerTick >= stopInputsPerTick)
 	set.windowStartTime, set.inputCount = now, 0
 	set.removeSockets(func(socket *PeerSocket) bool { return !set.isBusy || !socket.hasInput })
 	for _, socket := range set.polled {

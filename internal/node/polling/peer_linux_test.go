@@ -168,12 +168,11 @@ func TestPeerIsPolledOnlyWhileItsInputIsFrequent(t *testing.T) {
 	require.True(t, bytes.Equal(sent.Bytes(), received.Bytes()))
 }
 
-func TestPeersArePolledByTheirInputsPerStretchedInterval(t *testing.T) {
-	for _, interval := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond} {
-		for inputsPerTick, expected := range map[int]bool{1: false, 2: true} {
-			set := peerSet{inputCount: inputsPerTick * windowTickCount}
-			set.advanceWindow(set.windowStartTime.Add(windowTickCount*interval), interval)
-			require.Equal(t, expected, set.isBusy, "interval=%v, inputsPerTick=%d", interval, inputsPerTick)
-		}
+func TestPeersAreNotPolledAtAStretchedInterval(t *testing.T) {
+	const minInterval = 10 * time.Millisecond
+	for interval, expected := range map[time.Duration]bool{minInterval: true, 2 * minInterval: false} {
+		set := peerSet{isBusy: true, inputCount: 10 * windowTickCount}
+		set.advanceWindow(set.windowStartTime.Add(windowTickCount*minInterval), minInterval, interval)
+		require.Equal(t, expected, set.isBusy, "interval=%v", interval)
 	}
 }
