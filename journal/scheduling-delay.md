@@ -32,6 +32,9 @@ sessions, but the later rules for moves do that too. On stalling hosts it raised
 A node whose own work fills its CPU has late ticks too, and the ignored delay then fed itself: 25 s after "CPU starvation" the worst backlog was 228 ms instead of 133, and after the storm of small streams 363 instead of 172.
 A node therefore reports only its stretch once all ticks of a second were late, or found its sessions 200 ms behind. That gives 133 and 171. Counting ten ticks instead gave 186, since a starved node has few.
 
+On 600 nodes, hosts that lost little time still reported 76 ms at the median, and their tunnels were full. Third copies thus tolerated a real queue of over 100 ms, which lease rounds meet too. They now ignore nothing
+while TCP's own round trip is 40 ms above its base. **That rule is reasoned, not measured:** the model has no such signal, so the figures above are without it, and a stalling tunnel may lose part of their gain.
+
 The limit in bytes is for links that are really full. These are 5 seeds of 15 such hosts with 67 streams of 6 Mbps, and uplinks of 1.2 times their need:
 
 | Variant | Steady p99 | Moved streams above 1 s |
@@ -45,7 +48,7 @@ The limit in bytes is for links that are really full. These are 5 seeds of 15 su
 
 With unlimited links, the lag of those streams falls from 231 to 100 ms.
 
-Eight real nodes on packets had 50 streams of 300 kbps each, stretched intervals, and two nodes at a sixth of their CPU time. The variants ran once, at the same time on the same cores, and the second also polled its peers.
+Eight real nodes on packets had 50 streams of 300 kbps each, stretched intervals, and two nodes at a sixth of their CPU time. The variants ran once, at the same time on the same cores, and the second also polled its peers, which was [removed](ticks.md#polling-at-a-stretched-interval-removed).
 
 | | Third copies' p99, as a bucket's bound | Established streams' worst ack, p99 | Advised moves | Tails |
 |---|---|---|---|---|

@@ -70,7 +70,7 @@ func (c *Controller) updateUplink(elapsed time.Duration) {
 		}
 		unqueuedBytes += link.countUnqueuedBytes()
 		if link.requiredLag.isMeasured {
-			schedulingDelay := link.getSchedulingDelay()
+			schedulingDelay := link.getOptionalSchedulingDelay()
 			queueDelays = append(queueDelays, link.getLastingQueueDelay()-schedulingDelay)
 			latestQueueDelays = append(latestQueueDelays, link.queueDelays[0]-schedulingDelay)
 			networkDelays = append(networkDelays, link.getNetworkQueueDelay())

@@ -34,6 +34,8 @@ type Options struct {
 	GetProtocolDelay func(topology.NodeID, env.Lane) time.Duration
 	// GetBatchInterval, if not nil, returns the current time between two flushes of appends.
 	GetBatchInterval func() time.Duration
+	// GetPathQueueDelay, if not nil, returns the mean queue that TCP measures for the appends to a node. No process's wait for a CPU is part of it.
+	GetPathQueueDelay func(topology.NodeID) time.Duration
 }
 
 // Controller holds the flow state of one node.

@@ -77,7 +77,7 @@ func (l *Link) getForeignDelay() time.Duration {
 	if !l.isOutbound() {
 		return 0
 	}
-	return min(l.controller.foreignQueue.toleratedDelay+l.getSchedulingDelay(), l.getNetworkQueueDelay())
+	return min(l.controller.foreignQueue.toleratedDelay+l.getOptionalSchedulingDelay(), l.getNetworkQueueDelay())
 }
 
 func (l *Link) getNetworkQueueDelay() time.Duration { return max(0, l.queueDelays[0]-l.diskDelay) }

@@ -20,7 +20,7 @@ type linkEstimates struct {
 	// queueDelays the part of it that sending less would remove. A tick without a completion repeats the last.
 	excessLatencies, queueDelays                         history
 	protocolDelay, receiverDelay, diskDelay, deviceDelay time.Duration
-	receiverSchedulingDelay                              time.Duration
+	receiverSchedulingDelay, pathQueueDelay              time.Duration
 	// silence counts the ticks for which bytes have been in flight without any completion.
 	silence time.Duration
 	// completedAt is the running time of the latest completion.
@@ -49,6 +49,9 @@ func (l *Link) updateEstimates(elapsed time.Duration) {
 	case l.tickLatency.count > 0:
 		if getDelay := l.controller.options.GetProtocolDelay; getDelay != nil {
 			l.protocolDelay = getDelay(l.node, l.getLane())
+		}
+		if getDelay := l.controller.options.GetPathQueueDelay; getDelay != nil && l.isOutbound() {
+			l.pathQueueDelay = getDelay(l.node)
 		}
 		unloadedLatency := l.getRoundTrip() + l.protocolDelay
 		excessLatency, queueDelay = max(0, l.tickLatency.value-unloadedLatency), max(0, l.tickQueueTime.value-unloadedLatency)

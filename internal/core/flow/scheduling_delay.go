@@ -33,10 +33,18 @@ func (l *Link) getSchedulingDelay() time.Duration {
 	return min(c.schedulingDelay+l.receiverSchedulingDelay, LateThreshold, time.Second*maxSchedulingBytes/time.Duration(max(1, c.publishedRate)))
 }
 
+// getOptionalSchedulingDelay is 0 while the network itself has a queue. Third copies would lengthen that for lease messages too.
+func (l *Link) getOptionalSchedulingDelay() time.Duration {
+	if l.pathQueueDelay > l.windows[PriorityOptional].targetDelay {
+		return 0
+	}
+	return l.getSchedulingDelay()
+}
+
 // getReceiverDelay returns the lateness of the receiver to which optional traffic yields. That of a late one counts in full.
 func (l *Link) getReceiverDelay() time.Duration {
 	if l.receiverDelay >= LateThreshold {
 		return l.receiverDelay
 	}
-	return max(0, l.receiverDelay-l.getSchedulingDelay())
+	return max(0, l.receiverDelay-l.getOptionalSchedulingDelay())
 }

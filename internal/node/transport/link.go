@@ -32,6 +32,8 @@ type link struct {
 	wakeTime      time.Time
 	isBlocked     bool
 	protocolDelay time.Duration
+	// pathQueueDelay is the rise of the round trip that the kernel measured for the striper.
+	pathQueueDelay time.Duration
 
 	sequencer sequencer
 	// reassembler is used only while sequencer delivers.
