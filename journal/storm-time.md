@@ -184,3 +184,6 @@ and what does a node's profile show in those seconds, on machines whose hosts ar
 
 **Question for 600 nodes:** with the event queue, the limited moves and the paced repair, are the late resumes and the 20,000 moves of the compound faults gone, and what decides the storm's p99 now?
 At 150 nodes the compound faults have a third of the delay and no cascade, even in 0.4, so only the full size can tell.
+
+**Question for 150 nodes:** that run was worse than those of 0.4, on other machines, and its tunnels were at their limit of packets. Is it the code, and which change? With 84 streams per node,
+the neighbors of 30 servers reach the same rate.
