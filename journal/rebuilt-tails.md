@@ -50,11 +50,11 @@ An ack leaves the owner at the commit, and the watermark only with the next chun
 rebuild failed. That hit a standby whose own copy trails or that has none: 0.6% of the takeovers on the model's crowded hosts, for 140 to 490 ms, and 1.1% on full uplinks, for 250 to 830.
 Every fetch of those runs had that cause. On 150 real nodes, two of the 14 slowest streams fetched for 500 ms.
 
-The cut now counts the `Hello`'s acked offset, if a header of the longest reply ends there. `A-acked-cut` in `protomodel` has that rule. On crowded hosts no fetch remains,
+17c6c5b8 let the cut count the `Hello`'s acked offset, if a header of the longest reply ended there, and modelled that rule as `A-acked-cut`. On crowded hosts no fetch remained,
 and the mean p99 of six seeds fell from 1,224 to 1,159 ms, and the worst seed's from 1,549 to 1,256.
 
-**Cost.** The rule trusts the session's own encoder. One that reports an unacked chunk as acked can have up to 512 KiB of its stream sealed with one copy, until repair adds the others.
-`noS4AckedOffset` shows that. A reply with the acked chunk's payload would need no trust, but fits the control lane only below 650 kbps. Counting the acked offset for the
+**It was removed in review,** because the number of copies must not depend on a client's input. An encoder that reports an unacked chunk as acked could have up to 512 KiB of its stream sealed with one copy, until repair adds the others,
+and readers would get those bytes. The mutant `noS4AckedOffset` showed that. A reply with the acked chunk's payload would need no trust, but fits the control lane only below 650 kbps. Counting the acked offset for the
 standby's own copy too changed no figure.
 
 ## Rejected

@@ -55,9 +55,6 @@ func TestScenarios(t *testing.T) {
 		{specification: "A-resend:noS4ResendSession", expectedViolation: lostChunk},
 		{specification: "A-resend:noS4ResendLabels", expectedViolation: lostChunk},
 		{specification: "A-resend-deep", runCount: 3000},
-		{specification: "A-acked-cut"},
-		{specification: "A-acked-cut:noS4AckedOffset", expectedViolation: "acked or read chunk is not durable on two replicas"},
-		{specification: "A-acked-cut-deep", runCount: 3000},
 
 		{specification: "A-retry"},
 		{specification: "A-retry:noS5RetryStop", expectedViolation: lostChunk},

@@ -73,7 +73,6 @@ var (
 	noS4IgnoreQuorum    = defineOption("noS4IgnoreQuorum")
 	noS4NewEpoch        = defineOption("noS4NewEpoch")
 	noS4ResendSession   = defineOption("noS4ResendSession")
-	noS4AckedOffset     = defineOption("noS4AckedOffset")
 	noS4ResendLabels    = defineOption("noS4ResendLabels")
 	noJoinBaseBoot      = defineOption("noJoinBaseBoot")
 	noJoinCatchUp       = defineOption("noJoinCatchUp")

@@ -39,7 +39,7 @@ run_rules() {
 }
 
 run_random() {
-  run_model -runs 500000 A-{deep,deep-n2,retry-deep,acked-cut-deep}:checkStaleFence,checkDataLoss A-deep:fenceByEpoch,acceptKeepsPromise \
+  run_model -runs 500000 A-{deep,deep-n2,retry-deep}:checkStaleFence,checkDataLoss A-deep:fenceByEpoch,acceptKeepsPromise \
     {B3-deep,B5-deep,B3-move-deep}:checkIncarnations B3-join-deep
 }
 

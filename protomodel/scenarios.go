@@ -11,8 +11,6 @@ var segmentScenarios = map[string]segmentConfig{
 	"A-slow-tail":               {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 2, RestartCount: 1, SlowTails: true},
 	"A-resend":                  {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 2, RestartCount: 1, Kinds: true, Resends: true},
 	"A-resend-deep":             {Epochs: []uint8{1, 2, 3, 4}, NodeCount: 4, ReplicaCount: 3, ChunkCount: 3, RestartCount: 3, RollCount: 2, Watermarks: true, Kinds: true, Deletion: true, BufferedWrites: true, SlowTails: true, Retries: true, Resends: true},
-	"A-acked-cut":               {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 2, RestartCount: 1, Kinds: true, Resends: true, AckedCuts: true},
-	"A-acked-cut-deep":          {Epochs: []uint8{1, 2, 3, 4}, NodeCount: 4, ReplicaCount: 3, ChunkCount: 3, RestartCount: 3, RollCount: 2, Watermarks: true, Kinds: true, Deletion: true, BufferedWrites: true, SlowTails: true, Retries: true, Resends: true, AckedCuts: true},
 	"A-retry":                   {Epochs: []uint8{1, 2, 3}, NodeCount: 2, ReplicaCount: 2, ChunkCount: 2, Kinds: true, Retries: true},
 	"A-retry-deep":              {Epochs: []uint8{1, 2, 3, 4}, NodeCount: 4, ReplicaCount: 3, ChunkCount: 3, RestartCount: 2, RollCount: 2, Watermarks: true, Kinds: true, Deletion: true, BufferedWrites: true, Retries: true},
 	"A-buffered":                {Epochs: []uint8{1, 2}, NodeCount: 3, ReplicaCount: 3, ChunkCount: 1, RestartCount: 3, BufferedWrites: true},

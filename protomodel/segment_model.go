@@ -29,7 +29,6 @@ type segmentConfig struct {
 	Witness                                     bool // adds restarts of the process alone; see segment_witness.go
 	SlowTails                                   bool // lets a recovery ignore its longest reply; see segment_tail.go
 	Resends                                     bool // lets a recovery take the tail's payloads from its encoder; see segment_tail.go
-	AckedCuts                                   bool // lets a recovery cut at the offset that its encoder reports as acked; see segment_tail.go
 	Retries                                     bool // lets a proposer retry an earlier proposal; see segment_retry.go
 }
 
@@ -216,11 +215,8 @@ func (config *segmentConfig) emitHello(state *segmentState, index int, emit func
 		emit(Step{"p%d: expiry of segment %d", index, int(id), 0}, next)
 		if owner.phase == serving && state.isChosen(id) {
 			next.proposers[index] = takeover{phase: preparing, kind: resume, session: owner.session, token: id, target: id}
-			if config.Has(checkDataLoss) || config.AckedCuts {
+			if config.Has(checkDataLoss) {
 				next.proposers[index].helloAcked = segment.committed
-			}
-			if config.Has(noS4AckedOffset) {
-				next.proposers[index].helloAcked = segment.getLength(segment.getStoredOffsets())
 			}
 			emit(Step{"p%d: Hello, resume with the token of segment %d", index, int(id), 0}, next)
 		}
@@ -322,11 +318,10 @@ func (config *segmentConfig) emitRecovery(state *segmentState, index int, emit f
 	} else if config.Has(noS4Copy) {
 		cut = end
 	}
-	cut = config.includeAckedChunks(proposer, cut, end)
 	if config.omitsEarlyData(proposer) && end >= proposer.ownEnd {
 		cut, end = proposer.ownEnd, proposer.ownEnd
 	}
-	if proposer.helloAcked > end && !config.Has(noS4AckedOffset) {
+	if proposer.helloAcked > end {
 		promised := state.promised
 		slices.Sort(promised[:])
 		if config.Has(unconfirmedDataLoss) || promised[1] <= config.Epochs[index] {

@@ -28,14 +28,6 @@ func (config *segmentConfig) emitRecoveryInSameEpoch(state *segmentState, index 
 	}
 }
 
-// includeAckedChunks returns cut, or the higher offset that the encoder of proposer reports as acked.
-func (config *segmentConfig) includeAckedChunks(proposer *takeover, cut, end uint8) uint8 {
-	if config.AckedCuts && proposer.helloAcked <= end {
-		return max(cut, proposer.helloAcked)
-	}
-	return cut
-}
-
 // rebuildTail fills created with the epoch labels of a fence reply and the payloads that the proposer's encoder
 // resends. No replica need still have them. The model has no checksum, which the rule therefore does not rely on.
 func (config *segmentConfig) rebuildTail(state *segmentState, index int, created *segment) (isRebuilt bool) {

@@ -13,23 +13,6 @@ func (r *Recovery) SetResentChunks(chunks []protocol.Chunk) {
 	r.rebuildTail()
 }
 
-// SetAckedOffset precedes Await. The session that the record of the segment names must have reported offset as acked (S4).
-func (r *Recovery) SetAckedOffset(offset protocol.Offset) { r.ackedOffset = offset }
-
-// includeAckedChunks raises cut above the chunks that the encoder does not resend, and that would have to be fetched.
-// Their ack shows what a watermark would, but that follows only with the next chunk. A large tail keeps its copy.
-func (r *Recovery) includeAckedChunks(cut protocol.Offset, longest *FenceReply) protocol.Offset {
-	if (Recovered{Cut: cut, End: longest.End}).HasLargeTail() {
-		return cut
-	}
-	for _, header := range longest.UncommittedHeaders {
-		if header.End() == r.ackedOffset { // S4: only acked chunks
-			return max(cut, r.ackedOffset)
-		}
-	}
-	return cut
-}
-
 // rebuildTail finishes pendingRead if resent has the payloads of all the remaining tail.
 func (r *Recovery) rebuildTail() (isRebuilt bool) {
 	read := r.pendingRead

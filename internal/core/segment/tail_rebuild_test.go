@@ -54,26 +54,3 @@ func TestTailIsRebuiltOnlyFromTheSamePayloads(t *testing.T) {
 		})
 	}
 }
-
-func TestRecoveryCutsAtAnAckedOffsetOnlyIfAStoredChunkEndsThere(t *testing.T) {
-	const chunkBytes = maxInlineTailBytes
-	for ackedOffset, expectedCut := range map[protocol.Offset]protocol.Offset{
-		0: chunkBytes, 2 * chunkBytes: 2 * chunkBytes, 2*chunkBytes + 1: chunkBytes, 3 * chunkBytes: 3 * chunkBytes, 4 * chunkBytes: chunkBytes,
-	} {
-		s := openChosenSegment()
-		s.writeKeyframe(chunkBytes)
-		s.GetNode("a/1").Disk.ChunkSyncLatency = time.Hour
-		s.writeKeyframe(chunkBytes, "c/1")
-		s.writeKeyframe(chunkBytes, "c/1")
-		s.Network.Block("d/1", "a/1")
-		node, result := s.GetNode("d/1"), Recovered{}
-		node.Run(func() {
-			recovery := StartRecovery(node.Env, testStream, s.descriptor, 0)
-			recovery.SetAckedOffset(ackedOffset)
-			recovery.Await(func(recovered Recovered, _ error) { result = recovered })
-		})
-		s.RunFor(time.Second)
-		require.Equal(t, expectedCut, result.Cut, "acked_offset=%d", ackedOffset)
-		require.EqualValues(t, 3*chunkBytes, result.End)
-	}
-}

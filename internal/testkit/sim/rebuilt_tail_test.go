@@ -63,18 +63,3 @@ func TestTailOfOnlyTheLiveWriterIsDroppedAndNotRebuilt(t *testing.T) {
 		counter baton_tail_copies_total => zero
 	`)
 }
-
-func TestAckedChunkAboveTheWatermarkIsNotFetched(t *testing.T) {
-	runScript(t, 5, `
-		connect a => resumed=0
-		append a => acked=100
-		drop Append to=c
-		append a bytes=60000 => acked=60100
-		crash a
-		heal
-		connect c early=true => resumed=60100
-		counter baton_tail_copies_total => zero
-		append c => acked=60200
-		read d => [0, 60200)
-	`)
-}

@@ -119,11 +119,6 @@ var segmentMutants = []Mutant{
 		Replacement: "chunk",
 	},
 	{
-		Name: "S4 the cut covers only acked chunks", File: "core/segment/tail_rebuild.go", Test: "core/segment.TestRecoveryCutsAtAnAckedOffsetOnlyIfAStoredChunkEndsThere",
-		Original:    "header.End() == r.ackedOffset",
-		Replacement: "header.End() <= r.ackedOffset",
-	},
-	{
 		Name: "S4 a rebuilt tail has the stored payloads", File: "core/segment/tail_rebuild.go", Test: "core/segment.TestTailIsRebuiltOnlyFromTheSamePayloads",
 		Original:    " || chunk.CRC != header.CRC",
 		Replacement: "",
