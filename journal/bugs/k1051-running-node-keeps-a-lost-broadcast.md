@@ -10,4 +10,4 @@ for each stream, with another key in the chunk caches, and HLS clears its caches
 
 **Tests.** `TestRunningNodeForgetsABroadcastWhoseRecordWasLost`, `TestPlaylistOmitsTheIndexOfALostBroadcast`.
 
-**Cost.** Caches are cold after an accepted loss. A CDN keeps the segments that it has, and a reader that continues at its old offset is not told of the loss.
+**Cost.** Caches are cold after an accepted loss. A CDN keeps the segments that it has, and a reader that continues at its old offset is not told of the loss (`TestKnownIssueReaderOfALostBroadcastGetsNoByteOfTheNext`).

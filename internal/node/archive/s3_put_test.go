@@ -29,6 +29,7 @@ import (
 	"github.com/covey-live/baton/internal/core/repair"
 	"github.com/covey-live/baton/internal/node/archive/localstore"
 	"github.com/covey-live/baton/internal/node/host"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
@@ -250,4 +251,15 @@ func TestTruncatedObjectCountsAsMissing(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, objectBytes == completeBytes, exists, "objectBytes=%d", objectBytes)
 	}
+}
+
+func TestKnownIssueOverwrittenObjectCountsAsMissing(t *testing.T) {
+	const message = "an object of zeros counts as the segment"
+	knownissue.ExpectFailure(t, "K1545", message)
+	loop := host.NewLoop()
+	archive := New(openFakeS3(t, fakeS3{object: make([]byte, 2000)}, credentials.NewStaticV4("id", "secret", "")), loop, nil)
+	defer archive.Close()
+	exists, err := host.Await(t.Context(), loop, func(done func(bool, error)) { archive.HasObject("news", record.Descriptor{End: 1000}, done) })
+	require.NoError(t, err)
+	require.False(t, exists, message)
 }
