@@ -41,8 +41,16 @@ one per run, on a machine with a load average of 70 to 190. Each row adds to the
 | From 3; no round without a majority; redials spread | | 55 | |
 | Idle connections to a returned peer 100 ms apart | 1, 0, 0 | 0, 0, 1 | 2, 81, 53, 16 |
 
+The whole test allows 75 handoffs at each of the three speeds. It passed in 4 of 5 runs at d377db22, and in 3 of 9 at aae9ae28, at load averages of 90 to 330. One more run
+had no result. **So the goal of 5 in 5 is missed.** The failures had 77 to 236 handoffs. In two traced ones the slow nodes got only about 150 background messages per second. In several other runs they fell behind before
+the return, so the machine's load explains a part. Whether the later commits explain the rest was not established.
+
+On 600 nodes at ce4e4e1a, a node made under 7 inspections per second after the return. Its machine was at its limit of 24,000 packets per second, and the handshakes of the control mesh, 13% of the nodes' CPU time,
+displaced 15 to 20% of the media for 3 s. The ack delay's p99 rose from 2.4 to 5 s. The run had 547,000 dials, against 672,000 for 21b13ca5 on other machines.
+
 **Wrong guesses:**
 
+- That idle connections 500 ms apart would do better than 100 ms. One run had 113 handoffs, and the same rise of the CPU time per append.
 - That repair was the whole cost. In the third row the worst second had almost no background message. Each slow node made about 70 TLS handshakes for the idle lanes to and from three returned peers.
 - That the audits of new seals should be paced too. That split their batches, and cost 2.5 messages and 1.3 synced writes per takeover. "Keep the audits of new seals in their batches" removed it.
 - That most rolls are needless. Of the model's 1,400 rolls, 494 are attempts of the cut-off owners, and the rest is about one for each stream with a replica in the region.
@@ -61,7 +69,7 @@ The store now remembers the contiguous range for 5 minutes, and forgets it when 
 | After a recovery, redials are spread at 40 per second | Few pairs dial each other at once. **Cost:** 120 nodes reconnect within 3 s, not at once |
 | An unreachable peer gets a ping every 2 s at 600 nodes, not twice a second | A quarter of the stale pings and pongs at a return, or after a pause |
 
-These effects are computed or from unit tests: the load model has no redials. TLS resumption was not built. It saves about 30% of a handshake, and would need rotating ticket keys.
+These single effects are computed or from unit tests: the load model has no redials. TLS resumption was not built. It saves about 30% of a handshake, and would need rotating ticket keys.
 
 ## Work that 0.5 added
 

@@ -66,7 +66,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1673 | TypeScript is slow on a lossy link | It uses one TCP connection. | None |
 | K1674 | A stream starts late on a bad link | QUIC is tried only after TCP has fallen behind. | None |
 | K1675 | A storm near the CPU limit never ends | A node starts every takeover at once, its peers' replies get no priority, and each retry repeats the work. | None |
-| K1676 | A region's return moves sessions | All deferred repair starts in one second, and ignores the lateness of the nodes that it asks. | None |
+| K1676 | A region's return moves sessions | The handshakes with the returned nodes take [a tenth of the CPU time](background-pacing.md) for 3 s. | None |
 | K1677 | The storm misses 1 s | Detection and two lease rounds take 0.6 s, and a starved standby [adds the rest](storm-time.md). | None |
 | K1680 | Playbooks continue after a dead host | `any_errors_fatal` with `serial` does not end the later batches for an unreachable host. | None |
 | K1681 | An interrupted distribution breaks key pairs | `baton init` issues a new key each time, and `copy-files.yaml` replaces the two files separately. | None |

@@ -1,4 +1,4 @@
-# K1760: the return of a region delayed and moved the streams of the others
+# K1676: the return of a region delayed and moved the streams of the others
 
 **Found by:** a tester (a model), on 600 nodes.
 
@@ -8,6 +8,8 @@
 and the last 3 s of those requests arrived together, beside the handshakes of every idle lane.
 
 **Fix:** [One pacer](../background-pacing.md) for each kind of background job, at all times. No round starts without a reachable majority, and the handshakes are spread.
+
+**Still open:** The handshakes of a return take about a tenth of the CPU time and the packets for a few seconds, which a node at its limit lacks.
 
 **Tests:** `TestRegionReturnsWithoutBurstOfBackgroundWork`, `TestPacer…`, `TestIdleLaneToRecoveredPeerOpensItsConnectionsOneByOne`.
 
