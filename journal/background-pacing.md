@@ -41,8 +41,8 @@ one per run, on a machine with a load average of 70 to 190. Each row adds to the
 | From 3; no round without a majority; redials spread | | 55 | |
 | Idle connections to a returned peer 100 ms apart | 1, 0, 0 | 0, 0, 1 | 2, 81, 53, 16 |
 
-The whole test allows 75 handoffs at each of the three speeds. It passed in 4 of 5 runs at d377db22, and in 3 of 9 at aae9ae28, at load averages of 90 to 330. One more run
-had no result. **So the goal of 5 in 5 is missed.** The failures had 77 to 236 handoffs. In two traced ones the slow nodes got only about 150 background messages per second. In several other runs they fell behind before
+The whole test allows 75 handoffs at each of the three speeds. It passed in 2 of 5 runs of earlier builds with all these changes, 4 of 5 at d377db22, and 4 of 9 at aae9ae28, at load averages of 90 to 330. One more run
+had no result, and six of the passes omitted a speed at which the nodes were late before the return. **So the goal of 5 in 5 is missed.** The failures had 77 to 236 handoffs. In two traced ones the slow nodes got only about 150 background messages per second. In several other runs they fell behind before
 the return, so the machine's load explains a part. Whether the later commits explain the rest was not established.
 
 On 600 nodes at ce4e4e1a, a node made under 7 inspections per second after the return. Its machine was at its limit of 24,000 packets per second, and the handshakes of the control mesh, 13% of the nodes' CPU time,
