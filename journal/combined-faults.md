@@ -12,10 +12,27 @@ The worst seeds were traced tick by tick. On real processes, a temporary build o
 
 | Bug | Case | Before | After |
 |---|---|---|---|
-| [K1820](bugs/k1820-silence-beside-slow-syncs.md) | A route fails beside slow syncs; the worst of 200 seeds | 1,742 ms | 797 |
+| [K1820](bugs/k1820-silence-beside-slow-syncs.md) | A route fails beside slow syncs; the worst of 200 seeds | 1,742 ms | 702 |
 | [K1821](bugs/k1821-return-to-an-isolated-node.md) | A publisher returns to an isolated node; the mean of 100 seeds' worst streams | 1,701 | 1,239 |
 | [K1822](bugs/k1822-reader-without-a-response.md) | A site pauses before its response to a read | Over 6,000 | Under 2,000 |
 | [K1823](bugs/k1823-readers-of-an-isolated-site.md) | The site of a reader is cut off from the other nodes | Up to 3,600 | Up to 1,800 |
+
+## Real processes
+
+The worst stream or read in ms, on eight CPUs of a shared host, with one figure per run. The workloads are in `workloads/combined/`. No run had a violation.
+The runs of 0.4 and of the fixes alternated; the series of three was not completed.
+
+| Workload | 3028b0d | 21b13ca5 | With the fixes |
+|---|---|---|---|
+| `slow-syncs-and-failed-routes` | 700 | 1,441; 1,453; 1,221 | 709; 604; 659 |
+| `drops-and-partitions`: links that are reset | 1,464 | 2,370; 2,380 | 1,403; 1,536 |
+| Its `read_lag_ms` | 2,696 | 2,875; 2,680 | 1,812; 1,760 |
+| `readers-of-a-pausing-site`: `read_lag_ms` | | 6,468 | 1,507 |
+| `slow-site-and-failed-route`: the hot streams; the backlogs | 505; 1,282 | 661; 729 | 609; 645 |
+
+The last workload and seven other variants did not reproduce the first regression. A mix of a pause, a cut region and a killed city on 20 nodes had no late read or resume.
+That regression needs the route to fail within seconds of the slow syncs, at an owner with few other links. With only the detection by pongs, `slow-syncs-and-failed-routes` still had 1,086,
+and with the change of placement too, 1,244 and 1,293.
 
 ## What failed
 
@@ -32,3 +49,6 @@ Runs on a host with a load average above 100 showed delays of 6 s for both relea
 ## Open
 
 A failed route still costs 0.5 to 0.8 s if the third copy trails because its disk has just turned slow: the detection and a roll. Release 0.3 sent that copy at once.
+In the model it reaches 1.0 s if a second roll, for that third copy, discards the first one's appends in flight.
+
+A link that drops again between `Hello` and `Resume` costs up to 2.6 s, as in 0.3: a connection that joins gets no `Resume`.
