@@ -182,8 +182,32 @@ Two streams of 1,206 took over 2 s. For each, one node finished a takeover after
 **Question for 30 servers:** the fixes up to 702b67e3 added background work and disk rules that ran only on one machine. Do they cost anything in the storm or under compound faults,
 and what does a node's profile show in those seconds, on machines whose hosts are slow independently? One machine carries neither 150 nodes nor 10,000 streams.
 
+They cost nothing that one pair shows. Under compound faults on 150 nodes, the moved streams' p99 was 1,959 against 1,991 for 21b13ca5, with 3,515 and 3,541 advised moves, and 7.6 and 7.5 streams per core.
+Both had a read that lagged by 8.4 s, with the same worst delay to the millisecond, which pointed to [a fixed timeout](bugs/K1822.md). The storm alone gave 1,216 on 150 nodes at 600 kbps.
+At 6 Mbps it gave 2,092: the median neighbor lost 1.6 cores to its host, third copies lagged by over 10 s, and the slowest takeovers spent 770 ms on their tail.
+A stream's start took 560 to 580 at p50 and 1,100 at p99, so it alone misses the 700 of the streams that do not move. A quarter to a third of a node's profile is system calls, and no other function has over 5%.
+
 **Question for 600 nodes:** with the event queue, the limited moves and the paced repair, are the late resumes and the 20,000 moves of the compound faults gone, and what decides the storm's p99 now?
 At 150 nodes the compound faults have a third of the delay and no cascade, even in 0.4, so only the full size can tell.
 
+**At ce4e4e1a both runs were worse than those of 0.4 on other machines.** The storm gave 968 at p50 and 2,714 at p99. The compound faults gave 2,590 and 7,031, with 26,570 advised moves and 111,000 rolls.
+That run has no verdict: a fixed schedule reset the nodes during its audit, so 77 streams were unread, each with a certificate error of the next cluster. The same mistake voided the run of 21b13ca5 that was to follow.
+
+The neighbors had 1.3 idle cores, but their tunnels stayed at 23,000 to 25,000 packets per second each way from the storm on, and carried fewer bytes than before it. 11,000 of those packets were the clients'.
+Two changes were corrected on suspicion: a shorter batch interval on busy hosts, and third copies that took a real queue for CPU delay.
+
 **Question for 150 nodes:** that run was worse than those of 0.4, on other machines, and its tunnels were at their limit of packets. Is it the code, and which change? With 84 streams per node,
 the neighbors of 30 servers reach the same rate.
+
+No regression showed, so nothing was bisected. 5f1c3b6c has neither correction. The pairs ran in opposite orders, and all runs were valid, without a violation. Two or three of the 12 neighbors lost over three cores.
+
+| 150 nodes at 300 kbps | Commit | Moved p50; p99 | Neighbors' p99 | Distant p99 | Neighbors' starts, p99 | Advised moves | Rolls |
+|---|---|---|---|---|---|---|---|
+| 84 streams each, with drops and readers | 21b13ca5 | 1,172; 2,711 | 2,447 | 2,424 | 1,650 | 3,208 | 11,991 |
+| | 5f1c3b6c | 933; 2,358 | 1,891 | 1,338 | 1,805 | 1,521 | 7,798 |
+| 105 streams each | 21b13ca5 | 1,133; 3,657 | 3,011 | 2,626 | 1,324 | 3,682 | 15,857 |
+| | 5f1c3b6c | 818; 2,359 | 2,720 | 1,184 | 1,930 | 1,769 | 7,109 |
+
+The neighbors' starts were later in both pairs. That was not traced; a starved node now sheds its sessions later.
+
+**Question for 600 nodes, again:** beside 21b13ca5 on the same machines, what do the storm and the compound faults cost now? The run above left open whether its machines or the size made it slow.
