@@ -46,6 +46,11 @@ garbage collection, and its loop stood still. Readers that waited with a `Report
 the connection of a takeover in progress. Nothing in that run points to the tick's change, but **no run shows a gain of it either**: only the count of runnable goroutines is tested.
 The tails of the rows with 6,000 streams were mostly the moves of nodes that ejected themselves.
 
+Later builds, up to da42e8bc, had the other changes for overload too. With 5,000 streams, four runs had a resume p99 of 3.7, 5.1, 6.6 and 10.2 s, and no `no_quorum`. In two more, and in all
+five with 6,400, the CPUs were full and new streams were refused before the storm, at load averages of 76 to 220. Release 0.4 once carried 6,400, but did not run beside them.
+On four CPUs shared with the clients, a storm of 1,400 streams had a p99 ack delay of 4.0 and 3.0 s at 01067f70, beside 1.8 and 1.4 s for 0.4, with 6 to 10% more CPU time. These changes alone
+gave 4.0 and 1.0 s, beside 3.3 and 1.3 s without them. The cause of that gap was not found.
+
 **The limit.** A takeover costs the nodes about 3.5 ms, so 5,100 cost 18 s. At 80% the spare 0.8 cores need 22 s for that, and all four cores 4.5 s. The storm took 7 s.
 It beats the first figure because a stream costs little while it waits, and batches grow. With 6,000 streams the second figure is 5.3 s, and the storm took three times that.
 The busiest loop then had 0.2 to 0.25 cores, which is the kernel's share for one of about 16 runnable threads, and its profile was flat.
