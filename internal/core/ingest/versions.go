@@ -15,8 +15,6 @@ const (
 	// placementCheckInterval, doubled at most by jitter, spreads out the rolls that follow the loss
 	// of a replica. Commits continue on the other two meanwhile.
 	placementCheckInterval = time.Second
-	// maxRollDeferral limits shouldDeferRoll.
-	maxRollDeferral = 2 * time.Second
 	// An owner that commits nothing for isolationTimeout closes its connection if heartbeats show
 	// no quorum, and after maxCommitStall in any case, so that the encoder tries another node.
 	isolationTimeout = 800 * time.Millisecond
@@ -99,11 +97,11 @@ func (o *Owner) shouldRoll() bool {
 	if committed := o.writer.GetCommitted(); committed >= o.rollAtOffset || now >= o.rollAt && committed > o.chosen.SealedEnd {
 		return true
 	}
-	if o.writer.GetUncommittedAge() >= flow.LateThreshold && !o.shouldDeferRoll() && o.service.peers.CanReplaceSilentReplica(o.chosen.Open.Replicas) {
+	if o.writer.GetUncommittedAge() >= flow.LateThreshold && o.service.peers.CanReplaceSilentReplica(o.chosen.Open.Replicas) {
 		return true // Only commits pay for the retry budget, and these wait for the roll.
 	}
 	responsiveCount, failedCount := o.writer.CountReplicas()
-	isCheckDue := (now >= o.checkPlacementAt || o.writer.GetUncommittedAge() >= o.lateness.threshold) && !o.shouldDeferRoll()
+	isCheckDue := now >= o.checkPlacementAt || o.writer.GetUncommittedAge() >= o.lateness.threshold
 	if responsiveCount >= record.WriteQuorum && (!isCheckDue || failedCount == 0 && o.service.peers.IsShortageGeneral() && !o.service.flow.CanRetry()) {
 		return false
 	}
@@ -112,13 +110,6 @@ func (o *Owner) shouldRoll() bool {
 		return true // Without that copy, every byte crosses three links.
 	}
 	return failedCount > 0 || o.service.peers.CanImprove(o.chosen.Open.Replicas, o.isCopyLate)
-}
-
-// shouldDeferRoll reports a late stream whose roll would replace only a silent third copy. That would stop its commits for a
-// lease round, and then send the uncommitted chunks again. See journal/hedges-and-rolls.md.
-func (o *Owner) shouldDeferRoll() bool {
-	isLate := o.writer.GetUncommittedAge() >= o.lateness.threshold || o.GetLateness() >= flow.LateThreshold/2
-	return isLate && o.service.env.Now() < o.checkPlacementAt+maxRollDeferral && o.writer.IsOnlyThirdCopyUnresponsive()
 }
 
 // proposeNextVersion starts the most urgent change of the record, if any.
