@@ -59,6 +59,7 @@ and [where a storm's time goes](storm-time.md).
 - [CPU per stream](cpu.md)
 - [A queue in place of the loop's mutex](event-queue.md)
 - [CPU delay is no queue](scheduling-delay.md)
+- [The streams that stay in a storm](hedges-and-rolls.md)
 - [One tick for reads, flushes and writes](ticks.md)
 - [Pooled payloads](payload-buffers.md)
 - [Garbage collection](garbage-collection.md)

@@ -145,3 +145,16 @@ On a busy host, the first control message of an event started a batch by itself.
 
 The profile of such a node is flat: 18% reads encoders, 8% acks to them, 14% is Go's scheduler, 5% its monitor thread, 5% the index, and 12% the handlers of all peer messages. Encoding and decoding those messages take about 4%, which
 bounds the gain of one append and one ack message per peer and tick. They already share a write and a packet, so that format was not built.
+
+## Against release 0.4
+
+These pairs ran at the same time on the same eight cores of a busy host, with the event queue and all changes above. The cells are 21b13ca5; this release.
+
+| Streams per node | Cores per node | Ack p50, ms | Third copies' p99, ms |
+|---|---|---|---|
+| 67 of 300 kbps | 0.213; 0.210 | 118; 115 | 3,000; 1,000 |
+| 50 of 300 kbps, two nodes at a sixth of their CPU time | 0.215; 0.205 | | 5,000; 200 |
+| 40 of 6 Mbps | 0.424; **0.440** | 87; 79 | 500; 150 |
+| Again | 0.450; **0.468** | 89; 79 | 2,000; 500 |
+
+**At 6 Mbps a node needs 4% more CPU time.** That was not traced. Three pairs with 67 such streams overloaded the cores, and were invalid.
