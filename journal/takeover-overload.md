@@ -14,13 +14,13 @@ fence reply. On the slow node itself, the margin fell to 0 as soon as its pongs 
 **Each peer has a margin of its own** (`env/reply_tracker.go`), from the delay of its pongs, lease replies and fence replies. It lasts for a second after a reply, so an isolated
 node has none. Only replies count: a peer's own requests also arrive over a link that works in one direction. A round or recovery goes on while the members that
 are not overdue can complete its quorum. This replaced `awaitLateReplies`, the slow rounds and the lease layer's own record of queue progress. The general margin stays as the least margin
-of every peer: in a large cluster a node asks most acceptors too rarely to measure them.
+of every peer: in a large cluster a node asks most acceptors too rarely to measure them. An unreachable peer has no margin.
 
 **A request is repeated only on evidence.** A lane keeps its order, so a reply to a later request shows that an earlier one was lost, refused, or waits for a disk. A silent peer gets
 one copy per interval for all rounds together, and an unreachable one none. On 150 nodes, almost all retransmissions had come from the cut-off region, four per round timeout.
 
-**A node runs at most 384 takeovers for encoders** (`ingest/takeover_queue.go`). Later ones wait, resumes first, and start under a limit that falls with the general margin, to 128. A storm of up to 384 never
-meets the queue. If replies are on time, the running takeovers lack a quorum and not CPU time, so a queued one starts within 0.5 s, and is refused 1.5 s after its Hello as before.
+**Every takeover starts at once.** From 2e748b8c on, a node ran at most 384 for encoders. Later ones waited, resumes first, and started under a limit that fell with the general margin, to 128.
+The tables call this the final limit. It is [removed](#the-queue-and-the-unproven-margin-are-removed).
 
 ## Each change alone
 
@@ -55,12 +55,27 @@ In the load model, eight nodes lose a region, and the nearest one has less CPU t
 So the margins end the refusals, and the limit mainly protects established streams. It does not shorten the storm, and in that run nodes moved more sessions on.
 With 2,500 streams and the event queue, its effect was within the spread of the seeds.
 
+## The queue and the unproven margin are removed
+
+Blocked takeovers filled the queue and delayed healthy streams ([K1730](bugs/k1730-blocked-resumes-delay-others.md)). The margin of d377db22 delayed refusals to 3.5 s
+([K1731](bugs/k1731-late-refusal-beside-a-slow-peer.md)): a peer whose replies all stop looks the same as one that receives nothing, so a bound of 2 s leaves it at most 0.3 s more.
+The load model ran again with the event queue's priorities and the pacing of connections and moves. No run had a refusal, and the two changes of the margins altered no figure.
+
+| Streams | Queue | Moved p50 | Moved p99 | Established p50 | Established p99 | Handoffs |
+|---|---|---|---|---|---|---|
+| 2,500 | With | 3.0, 2.8 | 9.4, 9.6 | 0.9, 1.2 | 8.7, 8.4 | 2,659, 2,982 |
+| 2,500 | Without | 2.9, 3.0 | 10.9, 9.5 | 0.8, 1.3 | 7.3, 8.0 | 3,308, 2,843 |
+| 5,000 | With | 1.9, 1.9 | 4.1, 4.3 | 0.6, 0.7 | 2.1, 2.4 | 5,129, 5,259 |
+| 5,000 | Without | 2.2, 2.1 | 3.7, 3.5 | 1.5, 1.4 | 2.4, 2.6 | 5,000, 5,000 |
+
+The queue's one clear gain was the median of established streams in the larger storm, where it also lengthened the moved streams' p99. A queue that frees the slots of blocked takeovers was not built.
+
 ## Wrong guesses, and what is not built
 
 - **A lower limit seemed safer.** With 32, streams that had resumed took the CPU time of those that waited, and the waiting streams' leases expired, which cost a second takeover each.
 - **A peer's margin first followed only its latest reply.** A prompt pong then ended the wait for a request that it had overtaken at the disk. The highest margin now stays for a second.
 - **Replies alone seemed enough.** With 5,000 and 5,600 streams there were still 70 and 648 refusals. The 70 all awaited the fence of the busiest node, whose pong delay
-  can jump from 0 to 1.4 s with no reply between. A peer that still sends and reports that it is delayed therefore gets the margin of its overdue pong, for 2 s.
+  can jump from 0 to 1.4 s with no reply between. A peer that still sends and reports that it is delayed therefore got the margin of its overdue pong, for 2 s (d377db22). That is removed too.
 - **A takeover's work is not handed to the client's next connection.** Without refusals, a client that gives up goes to another node. A new attempt needs its own Prepare anyway, beside which the
   fence costs no time, and the copy of a large tail already outlives its connection.
 - **The lease layer is not the storm's cost.** With its decoding and its store it took about 0.55 ms per takeover on all nodes together, 13% of their CPU time in the first 6 s. Decoding records was 5%.
@@ -74,5 +89,5 @@ No seed has enough streams for the queue, so 2,000 more ran with a limit of 1, a
 
 ## Cost
 
-A node whose slow peer still answers other requests refuses later: by up to six times that peer's delay, and 8 s at most for each step. If a delayed peer that the quorum needs has just stopped receiving, and still sends, the refusal takes up to 3.7 s instead of 1.5. A request that is lost on the way to an unreachable
+A node whose slow peer still answers other requests refuses later: by up to six times that peer's delay, and 8 s at most for each step. A peer that stops answering loses its own margin within a second, and the general one once it is unreachable. A request that is lost on the way to an unreachable
 peer is repeated only after its next pong or connection, up to 0.4 s later than before.

@@ -5,11 +5,11 @@
 **Symptom:** Thousands of `no_quorum` while seven of ten sites ran, and resumes of up to 32 s. With more streams the cluster never recovered.
 
 **Cause:** A takeover gave up after 1.5 s unless most peers were late, so it discarded its work beside one slow replica. The slow node marked peers unreachable whose
-pongs were late although their other replies arrived. Every round and fence was repeated on a timer, and every takeover started at once.
+pongs were late although their other replies arrived. Every round and fence was repeated on a timer.
 
-**Fix:** Each peer has its own reply margin, any reply keeps it reachable, requests are repeated only on evidence of a loss, and a node bounds its running takeovers.
+**Fix:** Each peer has its own reply margin, any reply keeps it reachable, and requests are repeated only on evidence of a loss.
 [Takeovers under overload](../takeover-overload.md) has the design and each change's gain.
 
-**Tests:** flow/late_peer_test.go, flow/takeover_queue_test.go and `loadmodel.TestStormOnASlowRegionRefusesNoResume`.
+**Tests:** flow/late_peer_test.go, flow/blocked_takeover_test.go and `loadmodel.TestStormOnASlowRegionRefusesNoResume`.
 
 **Cost:** A refusal is later while an awaited node answers other requests late.

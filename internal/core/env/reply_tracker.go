@@ -66,21 +66,12 @@ func (e *Env) RecordReply(node topology.NodeID, sentAt time.Duration) {
 	now, replies := e.GetRunningTime(), e.getPeerReplies(node)
 	replies.answeredThrough, replies.isUnreachable = max(replies.answeredThrough, sentAt), false
 	replies.latest = replySample{now, ComputeReplyMargin(now - sentAt - replies.roundTrip)}
-	replies.raisePeak(replies.latest)
-}
-
-// RecordQueueDelay gives node the margin of a reply that is queueDelay late, although none has arrived.
-func (e *Env) RecordQueueDelay(node topology.NodeID, queueDelay time.Duration) {
-	e.getPeerReplies(node).raisePeak(replySample{e.GetRunningTime(), ComputeReplyMargin(queueDelay)})
-}
-
-func (r *peerReplies) raisePeak(sample replySample) {
-	if sample.margin >= r.peak.getMargin(sample.repliedAt) {
-		r.peak = sample
+	if replies.latest.margin >= replies.peak.getMargin(now) {
+		replies.peak = replies.latest
 	}
 }
 
-// RecordUnreachable stops the retransmissions to node until its next reply. The caller must keep pinging it.
+// RecordUnreachable ends the retransmissions to node and its margin until its next reply. The caller must keep pinging it.
 func (e *Env) RecordUnreachable(node topology.NodeID) { e.getPeerReplies(node).isUnreachable = true }
 
 // GetReplySilence returns the running time since the last reply of node.
@@ -89,9 +80,13 @@ func (e *Env) GetReplySilence(node topology.NodeID) time.Duration {
 }
 
 // IsReplyOverdue reports whether the running time dueAt has passed by more than the queues to and from node explain.
-// It allows one margin for the request, and one for a retransmission. A node with a recent reply has a margin of its own.
+// It allows one margin for the request, and one for a retransmission. A node with a recent reply has a margin of its own,
+// and an unreachable one has none, however late the others are.
 func (e *Env) IsReplyOverdue(node topology.NodeID, dueAt time.Duration) bool {
 	now, replies := e.GetRunningTime(), e.getPeerReplies(node)
+	if replies.isUnreachable {
+		return now >= dueAt
+	}
 	return now >= dueAt+2*max(e.ReplyMargin, replies.latest.getMargin(now), replies.peak.getMargin(now))
 }
 

@@ -50,36 +50,25 @@ func TestTakeoverAwaitsOneLateReplica(t *testing.T) {
 	require.True(t, moved.isResumed)
 }
 
-// holdInputOfDelayedReplica starts a takeover that needs a replica whose commits lag, and which handles no message.
-func holdInputOfDelayedReplica(t *testing.T) (*cluster, *stream) {
-	c := startFiveSites(t, 100*time.Millisecond)
-	moved, successor, late := crashOwner(c)
-	c.offerStreams(late, 1, time.Millisecond, 0)
-	c.RunFor(2 * time.Second)
-	c.Network.Filter = func(packet world.Packet) world.Action {
-		if packet.To == late.ID {
-			return world.Hold
-		}
-		return world.Deliver
+func TestTakeoverRefusesInTimeBesideADelayedReplicaThatOnlySends(t *testing.T) {
+	for helloDelay := time.Duration(0); helloDelay <= 1500*time.Millisecond; helloDelay += 750 * time.Millisecond {
+		t.Run(helloDelay.String(), func(t *testing.T) {
+			c := startFiveSites(t, 100*time.Millisecond)
+			moved, successor, late := crashOwner(c)
+			c.offerStreams(late, 1, time.Millisecond, 0)
+			c.RunFor(2 * time.Second)
+			c.Network.Filter = func(packet world.Packet) world.Action {
+				if packet.To == late.ID {
+					return world.Hold
+				}
+				return world.Deliver
+			}
+			c.RunFor(helloDelay)
+			moved.connectTo(successor)
+			c.RunFor(1501 * time.Millisecond)
+			require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(moved.err))
+		})
 	}
-	moved.connectTo(successor)
-	return c, moved
-}
-
-func TestTakeoverAwaitsADelayedReplicaWhoseRepliesStopAtOnce(t *testing.T) {
-	c, moved := holdInputOfDelayedReplica(t)
-	c.RunFor(2200 * time.Millisecond)
-	c.Network.Filter = nil
-	c.Network.Release(nil)
-	c.RunFor(time.Second)
-	require.NoError(t, moved.err)
-	require.True(t, moved.isResumed)
-}
-
-func TestTakeoverStopsAwaitingADelayedReplicaThatReceivesNothing(t *testing.T) {
-	c, moved := holdInputOfDelayedReplica(t)
-	c.RunFor(3700 * time.Millisecond)
-	require.Equal(t, protocol.CodeNoQuorum, protocol.GetCode(moved.err))
 }
 
 func TestTakeoverRefusesInTimeOnceItsLateReplicaIsSilent(t *testing.T) {
@@ -130,12 +119,7 @@ func TestSilentReplicaGetsOneRepeatedFencePerInterval(t *testing.T) {
 	for _, crashed := range c.Nodes[:2] {
 		crashed.Crash()
 	}
-	c.Network.Filter = func(packet world.Packet) world.Action {
-		if fmt.Sprintf("%T", packet.Message) == "*segment.FenceReply" {
-			return world.Drop
-		}
-		return world.Deliver
-	}
+	c.dropMessages("*segment.FenceReply")
 	fenceCount := c.countPackets("*segment.Fence", c.Nodes[0])
 	for _, s := range moved {
 		s.connectTo(c.Nodes[2])
