@@ -31,6 +31,7 @@ sessions, but the later rules for moves do that too. On stalling hosts it raised
 
 A node whose own work fills its CPU has late ticks too, and the ignored delay then fed itself: 25 s after "CPU starvation" the worst backlog was 228 ms instead of 133, and after the storm of small streams 363 instead of 172.
 A node therefore reports only its stretch once all ticks of a second were late, or found its sessions 200 ms behind. That gives 133 and 171. Counting ten ticks instead gave 186, since a starved node has few.
+The windows of its own required copies still ignore the whole delay. When they shrank too, the storm of small streams had p99s of 2,129 ms for the moved streams and 1,441 for the others, against 2,003 and 1,158.
 
 On 600 nodes, hosts that lost little time still reported 76 ms at the median, and their tunnels were full. Third copies thus tolerated a real queue of over 100 ms, which lease rounds meet too. They now ignore nothing
 while TCP's own round trip is 40 ms above its base. **That rule is reasoned, not measured:** the model has no such signal, so the figures above are without it, and a stalling tunnel may lose part of their gain.

@@ -63,6 +63,8 @@ type Controller struct {
 	disk           diskMonitor
 	// schedulingDelay is the highest recent sample of updateSchedulingDelay, and punctualAt its last tick without a backlog.
 	schedulingDelay, punctualAt time.Duration
+	// requiredSchedulingDelay is the same, but does not end at saturationTime.
+	requiredSchedulingDelay time.Duration
 	// received is the growth of the open segments here, whether or not their copies keep up.
 	received   rate
 	timerDelay timerDelay

@@ -18,7 +18,10 @@ func (c *Controller) updateSchedulingDelay(elapsed time.Duration) {
 	if tickDelay <= maxPunctualDelay && c.sessions.ages[0] < LateThreshold {
 		c.punctualAt = c.env.Now()
 	}
-	c.schedulingDelay = max(min(tickDelay+stretch, LateThreshold), time.Duration(smooth(float64(c.schedulingDelay), 0, elapsed, lateMemory)))
+	includeSample := func(peak time.Duration) time.Duration {
+		return max(min(tickDelay+stretch, LateThreshold), time.Duration(smooth(float64(peak), 0, elapsed, lateMemory)))
+	}
+	c.schedulingDelay, c.requiredSchedulingDelay = includeSample(c.schedulingDelay), includeSample(c.requiredSchedulingDelay)
 	if c.env.Now() > c.punctualAt+saturationTime {
 		c.schedulingDelay = stretch
 	}
@@ -26,11 +29,20 @@ func (c *Controller) updateSchedulingDelay(elapsed time.Duration) {
 
 // getSchedulingDelay returns the delay that the two ends of the link may cause. Sending fewer bytes would not shorten it.
 func (l *Link) getSchedulingDelay() time.Duration {
+	return l.addReceiverSchedulingDelay(l.controller.schedulingDelay)
+}
+
+// getRequiredSchedulingDelay includes the delay of this node's saturated CPU. A smaller window would not spare it any work.
+func (l *Link) getRequiredSchedulingDelay() time.Duration {
+	return l.addReceiverSchedulingDelay(l.controller.requiredSchedulingDelay)
+}
+
+func (l *Link) addReceiverSchedulingDelay(ownDelay time.Duration) time.Duration {
 	if !l.isOutbound() {
 		return 0
 	}
 	c := l.controller
-	return min(c.schedulingDelay+l.receiverSchedulingDelay, LateThreshold, time.Second*maxSchedulingBytes/time.Duration(max(1, c.publishedRate)))
+	return min(ownDelay+l.receiverSchedulingDelay, LateThreshold, time.Second*maxSchedulingBytes/time.Duration(max(1, c.publishedRate)))
 }
 
 // getOptionalSchedulingDelay is 0 while the network itself has a queue. Third copies would lengthen that for lease messages too.
