@@ -266,9 +266,9 @@ var scenarios = []scenario{
 		{"closes_and_refusals", 0, 2, 0},
 	}},
 	{"CPU overload 8", newOverloadScenario(cpuLimitedMachine, 8), []check{
-		{"burst_p99_ms", 2530, 3270, 1500},
-		{"sustained_p99_ms", 2220, 5550, 700},
-		{"established_over_acked_rate", 0.875, 1.09, 1},
+		{"burst_p99_ms", 877, 1640, 1500},
+		{"sustained_p99_ms", 562, 918, 700},
+		{"established_over_acked_rate", 0.693, 0.866, 1},
 		{"sent_ratio", 1.99, 2.48, 2.3},
 		{"closes_and_refusals", 0, 2, 0},
 	}},
