@@ -183,7 +183,7 @@ Two streams of 1,206 took over 2 s. For each, one node finished a takeover after
 and what does a node's profile show in those seconds, on machines whose hosts are slow independently? One machine carries neither 150 nodes nor 10,000 streams.
 
 They cost nothing that one pair shows. Under compound faults on 150 nodes, the moved streams' p99 was 1,959 against 1,991 for 21b13ca5, with 3,515 and 3,541 advised moves, and 7.6 and 7.5 streams per core.
-Both had a read that lagged by 8.4 s, with the same worst delay to the millisecond, which pointed to [a fixed timeout](bugs/K1822.md). The storm alone gave 1,216 on 150 nodes at 600 kbps.
+Both had a read that lagged by 8.4 s, with the same worst delay to the millisecond, which pointed to [a fixed timeout](bugs/k1822-reader-without-a-response.md). The storm alone gave 1,216 on 150 nodes at 600 kbps.
 At 6 Mbps it gave 2,092: the median neighbor lost 1.6 cores to its host, third copies lagged by over 10 s, and the slowest takeovers spent 770 ms on their tail.
 A stream's start took 560 to 580 at p50 and 1,100 at p99, so it alone misses the 700 of the streams that do not move. A quarter to a third of a node's profile is system calls, and no other function has over 5%.
 
