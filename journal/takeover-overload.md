@@ -70,6 +70,18 @@ The load model ran again with the event queue's priorities and the pacing of con
 
 The queue's one clear gain was the median of established streams in the larger storm, where it also lengthened the moved streams' p99. A queue that frees the slots of blocked takeovers was not built.
 
+With real processes, before and after b5f66d00, no run below had a refusal or a violation. The host's load varied, and so did the CPUs' use before the storm.
+
+| Moved streams | Build | CPUs busy before | Resume p50; p99, in s | Handoffs |
+|---|---|---|---|---|
+| 3,900 | Before | 71% | 1.3; 3.0 | 3,921 |
+| 3,900 | After | 91%, 66% | 1.5; 3.6, and 1.4; 3.0 | 3,900, 3,910 |
+| 4,900 | Before | 87%, 71% | 1.7; 5.2, and 1.2; 3.6 | 4,908, 4,959 |
+| 4,900 | After | 70%, 80% | 1.7; 2.7, and 1.8; 3.9 | 6,033, 4,941 |
+
+The 6,033 handoffs were not traced. A third run after the change, with 3,900 streams, does not count: at a load average of 109 its CPUs were saturated before the storm, and resumes took up to 51 s.
+b5f66d00 passed the simulator's seeds 1 to 1,000.
+
 ## Wrong guesses, and what is not built
 
 - **A lower limit seemed safer.** With 32, streams that had resumed took the CPU time of those that waited, and the waiting streams' leases expired, which cost a second takeover each.
