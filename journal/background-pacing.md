@@ -42,8 +42,11 @@ one per run, on a machine with a load average of 70 to 190. Each row adds to the
 | Idle connections to a returned peer 100 ms apart | 1, 0, 0 | 0, 0, 1 | 2, 81, 53, 16 |
 
 The whole test allows 75 handoffs at each of the three speeds. It passed in 2 of 5 runs of earlier builds with all these changes, 4 of 5 at d377db22, and 4 of 9 at aae9ae28, at load averages of 90 to 330. One more run
-had no result, and six of the passes omitted a speed at which the nodes were late before the return. **So the goal of 5 in 5 is missed.** The failures had 77 to 236 handoffs. In two traced ones the slow nodes got only about 150 background messages per second. In several other runs they fell behind before
+had no result, and six of the passes omitted a speed at which the nodes were late before the return. **So the goal of 5 in 5 is missed on a busy machine.** The failures had 77 to 236 handoffs. In two traced ones the slow nodes got only about 150 background messages per second. In several other runs they fell behind before
 the return, so the machine's load explains a part. Whether the later commits explain the rest was not established.
+
+On 32 cores that ran only four such tests, 82328a2c passed 6 of 6 runs at all three speeds. Of the 18 returns, 14 had no handoff, and the others 1, 5, 7 and 59. The worst ack delay was 372 to 767 ms, and 1,409 ms in the last of those.
+Three runs without a return, at a fifth, had no handoff and 291 to 524 ms. On a second such machine, 21b13ca5 failed 3 of 3, with 147, 237 and 304 handoffs and 2.3 to 3.5 s.
 
 On 600 nodes at ce4e4e1a, a node made under 7 inspections per second after the return. Its machine was at its limit of 24,000 packets per second, and the handshakes of the control mesh, 13% of the nodes' CPU time,
 displaced 15 to 20% of the media for 3 s. The ack delay's p99 rose from 2.4 to 5 s. The run had 547,000 dials, against 672,000 for 21b13ca5 on other machines.
