@@ -169,6 +169,33 @@ func TestMP4WhoseStartHasMovedIsSoughtOnlyThroughItsRedirect(t *testing.T) {
 	requireEqualBytes(t, whole, readAll(t, body))
 }
 
+// A browser starts with bytes=0-, and continues at the redirect's target after a pause or a reset.
+func TestMP4WithoutAnEndIsResumedThroughItsRedirect(t *testing.T) {
+	t.Parallel()
+	cluster, clip := startCluster(t), readFile(t, encodeClip(t, 2, h264Options+aacOptions))
+	cluster.publishBytes(cluster.Nodes, "news", clip)
+	_, whole := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, "/v1/streams/news/data?format=mp4")
+	requireRange := func(target string, firstByte int) (finalURL string) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, target, nil)
+		require.NoError(t, err)
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", firstByte))
+		response, err := cluster.HTTPClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusPartialContent, response.StatusCode, request.URL.RawQuery)
+		requireEqualBytes(t, whole[firstByte:], readAll(t, response.Body))
+		return response.Request.URL.String()
+	}
+	var finalURLs []string
+	for _, query := range []string{"", "&start_time=2001-01-01T00:00:00Z", "&end_time=2101-01-01T00:00:00Z", fmt.Sprint("&end_offset=", 3*len(clip))} {
+		finalURLs = append(finalURLs, requireRange(cluster.Nodes[0].URL+"/v1/streams/news/data?format=mp4&token="+cluster.Token+query, 0))
+	}
+	cluster.publishBytes(cluster.Nodes, "news", clip)
+	for _, finalURL := range finalURLs {
+		requireRange(finalURL, 500)
+	}
+}
+
 // wget sends no If-Range, and resumes a reply in spite of its Accept-Ranges.
 func TestKnownIssueIncompleteMP4IsNotResumedOnceItIsComplete(t *testing.T) {
 	const message = "the status of the resumed request"

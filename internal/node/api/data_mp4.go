@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/auth"
+	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/mp4"
 	"github.com/covey-live/baton/internal/serverkit/budget"
@@ -85,7 +86,8 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// scanMP4 sets hasFixedBytes if the same URL always gives this file.
+// scanMP4 sets hasFixedBytes if the same URL always gives this file. If only an end_offset is missing for that,
+// a client that accepts a redirect gets an unfixedURLError.
 func (s *Server) scanMP4(ctx context.Context, account *feed.Account, header http.Header, stream string, requested dataRange, isThumbnail bool) (file *mp4.File, hasFixedBytes bool, err error) {
 	requested.bytes = nil // It selects bytes of the file, not of the stream.
 	source, err := s.openDataRange(ctx, stream, requested, func(source dataSource) error { return source.backlogError })
@@ -102,7 +104,12 @@ func (s *Server) scanMP4(ctx context.Context, account *feed.Account, header http
 	if isIncomplete {
 		header.Set(protocol.IncompleteHeader, "true")
 	}
-	return file, source.hasFixedStart && !isIncomplete && !file.IsProvisional && (isThumbnail || file.End >= source.limit), nil
+	isFinal, hasFixedEnd := source.hasFixedStart && !isIncomplete && !file.IsProvisional, isThumbnail || file.End >= source.limit
+	if isFinal && !hasFixedEnd && requested.acceptsRedirect {
+		file.Close()
+		return nil, false, unfixedURLError{offset: source.origin, broadcastOffset: read.LatestBroadcast, endOffset: file.End}
+	}
+	return file, isFinal && hasFixedEnd, nil
 }
 
 // listChunks pauses pacer while it waits.

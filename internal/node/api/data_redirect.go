@@ -20,10 +20,12 @@ const redirectCacheControl = "s-maxage=86400, private, max-age=0"
 type unfixedURLError struct {
 	// broadcastOffset is read.LatestBroadcast if the URL needs none.
 	offset, broadcastOffset protocol.Offset
+	// endOffset is 0 if the URL keeps its end.
+	endOffset protocol.Offset
 }
 
 func (e unfixedURLError) Error() string {
-	return fmt.Sprintf("the URL now resolves to offset=%d and broadcast_offset=%d", e.offset, e.broadcastOffset)
+	return fmt.Sprintf("the URL now resolves to offset=%d, broadcast_offset=%d and end_offset=%d", e.offset, e.broadcastOffset, e.endOffset)
 }
 
 // checkFixedURL returns an unfixedURLError if a client that accepts a redirect could not resume its URL exactly.
@@ -32,9 +34,9 @@ func (s *Server) checkFixedURL(source dataSource, requested dataRange) error {
 	case !requested.acceptsRedirect || source.isStartPending || source.origin > requested.endOffset:
 		return nil
 	case requested.follow && requested.broadcastOffset == read.LatestBroadcast && s.hasMinRelease5(): // Release 4 refuses the parameter.
-		return unfixedURLError{source.origin, source.GetBroadcastOffset()}
+		return unfixedURLError{offset: source.origin, broadcastOffset: source.GetBroadcastOffset()}
 	case !source.hasFixedStart:
-		return unfixedURLError{source.origin, read.LatestBroadcast}
+		return unfixedURLError{offset: source.origin, broadcastOffset: read.LatestBroadcast}
 	default:
 		return nil
 	}
@@ -53,6 +55,10 @@ func writeDataError(w http.ResponseWriter, r *http.Request, err error) {
 	query.Set("offset", fmt.Sprint(uint64(fixed.offset)))
 	if fixed.broadcastOffset != read.LatestBroadcast {
 		query.Set(broadcastOffsetParameter, fmt.Sprint(uint64(fixed.broadcastOffset)))
+	}
+	if fixed.endOffset != 0 {
+		query.Del("end_time")
+		query.Set("end_offset", fmt.Sprint(uint64(fixed.endOffset)))
 	}
 	w.Header().Set("Cache-Control", redirectCacheControl)
 	w.Header().Set("Location", "data?"+query.Encode()) // It is relative, since a proxy may have removed a prefix of the path.
