@@ -116,6 +116,22 @@ func TestBacklogWhoseFirstResumeIsLostIsDeliveredUnlessAnotherPublisherFollows(t
 	}
 }
 
+// A run that had the backlog as its SpoolDirectory appended "x", which belongs to a second session.
+func TestSecondSessionOfABacklogIsExported(t *testing.T) {
+	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
+		directory := cluster.leaveBacklog()
+		cluster.setMode(1, modeRefusing)
+		spoolRun := cluster.startStateRun(unsyncedFileSystem, cluster.getConfig(), PublisherOptions{SpoolDirectory: filepath.Dir(listRunFiles(t, directory, "*.chunks")[0])})
+		writeText(t, spoolRun.Publisher, "x")
+		require.NoError(t, spoolRun.Close())
+		cluster.setMode(1, modeLive)
+		run := cluster.startInStateDirectory(directory)
+		run.finishWithText(t, "c")
+		require.Equal(t, "abc", cluster.readLog())
+		requireExport(t, directory, "x", run.warnings)
+	})
+}
+
 func TestOldBacklogOfAnOpenBroadcastIsDelivered(t *testing.T) {
 	runWithFakeCluster(t, 1, func(t *testing.T, cluster *fakeCluster) {
 		directory := cluster.leaveBacklog()

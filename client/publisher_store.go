@@ -95,7 +95,7 @@ func (p *Publisher) updateSendablePosition() {
 
 func (p *Publisher) resetSession() {
 	p.session.Reset()
-	p.hasCheckedBroadcast = false
+	p.hasCheckedBroadcast, p.hasRequestedTakeover = false, false
 	if p.planner != nil {
 		p.planner.ResetSession()
 	}
