@@ -5,6 +5,7 @@
 **Cause.** The fix of [K1620](k1620-resumed-read-gets-other-bytes.md) answered its `Range: bytes=N-` with 409 instead of the whole file, and redirected a first request only for a moving start.
 
 **Fix.** A range that starts at 0 is also redirected to the file's `end_offset`, at which nodes of 0.4 serve ranges too. The browser can now seek in such a file.
+The test also showed that a future `end_time` on an ended stream passed for a fixed end, so a resume after the next broadcast got another file's bytes. It now counts as open until that time.
 
 | Other option | Why not |
 |---|---|

@@ -104,7 +104,9 @@ func (s *Server) scanMP4(ctx context.Context, account *feed.Account, header http
 	if isIncomplete {
 		header.Set(protocol.IncompleteHeader, "true")
 	}
-	isFinal, hasFixedEnd := source.hasFixedStart && !isIncomplete && !file.IsProvisional, isThumbnail || file.End >= source.limit
+	isFinal := source.hasFixedStart && !isIncomplete && !file.IsProvisional
+	// A future end_time resolves to the end of an ended stream, which the next broadcast moves.
+	hasFixedEnd := isThumbnail || file.End >= source.limit && !requested.endTime.After(s.Reader.GetTime())
 	if isFinal && !hasFixedEnd && requested.acceptsRedirect {
 		file.Close()
 		return nil, false, unfixedURLError{offset: source.origin, broadcastOffset: read.LatestBroadcast, endOffset: file.End}
