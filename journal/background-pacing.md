@@ -47,6 +47,7 @@ the return, so the machine's load explains a part. Whether the later commits exp
 
 On 32 cores that ran only four such tests, 82328a2c passed 6 of 6 runs at all three speeds. Of the 18 returns, 14 had no handoff, and the others 1, 5, 7 and 59. The worst ack delay was 372 to 767 ms, and 1,409 ms in the last of those.
 Three runs without a return, at a fifth, had no handoff and 291 to 524 ms. On a second such machine, 21b13ca5 failed 3 of 3, with 147, 237 and 304 handoffs and 2.3 to 3.5 s.
+On a third, 4c002e09 passed once at a sixth and a seventh, with 45 and 0 handoffs. In two more runs the host withheld 316 and 1,482 CPU seconds, and the nodes were late before the return.
 
 On 600 nodes at ce4e4e1a, a node made under 7 inspections per second after the return. Its machine was at its limit of 24,000 packets per second, and the handshakes of the control mesh, 13% of the nodes' CPU time,
 displaced 15 to 20% of the media for 3 s. The ack delay's p99 rose from 2.4 to 5 s. The run had 547,000 dials, against 672,000 for 21b13ca5 on other machines.
