@@ -115,7 +115,7 @@ In the tests, third copies now trail by over 2 s in under a sixth of the time, a
 took over 100 s at a constant 200 ms on all disks. The load model passed, but only by its best seed of three.
 
 **A cost that remains:** in its storm on full disks, the medians of ten seeds rose with this change. The p99 during the shortage is 0.8 to 0.9 s in place of 0.37, and third copies trail by 4.3 to 4.8 s after 30 s with ample
-disks, in place of 0.07. Five seeds before and after that commit show the step; its mechanism was not traced. The scenario's baselines and its limit for that lag were raised.
+disks, in place of 0.07. Five seeds before and after that commit show the step. It is the open bug [K1810](bugs/k1810-third-copies-after-a-disk-shortage.md).
 
 ### Latencies that last for seconds
 

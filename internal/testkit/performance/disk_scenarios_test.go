@@ -1,8 +1,12 @@
 package performance
 
 import (
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/sim/loadmodel"
 	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
@@ -40,4 +44,18 @@ func newDiskShortageScenario(limitDisks func(*loadmodel.Cluster, float64), copyC
 		result["final_copy_lag_ms"] = getMilliseconds(c.GetMeanCopyLag())
 		return result
 	}
+}
+
+var runStormOnFullDisks = newDiskShortageScenario(limitEachDisk, 2.7)
+
+func TestKnownIssueThirdCopiesCatchUpAfterADiskShortage(t *testing.T) {
+	const expectedText = "third copies still trail after the shortage"
+	knownissue.ExpectFailure(t, "K1810", expectedText)
+	lag := check{"final_copy_lag_ms", 301, 3020, 1000}
+	var results runs
+	for seed := range uint64(5) {
+		results = append(results, runStormOnFullDisks(seed))
+	}
+	require.LessOrEqual(t, results.listSortedValues(lag.figure)[0], 6000.0, "in every seed, %s exceeds what K1810 explains", lag.figure)
+	require.NoError(t, lag.getError(results.getMedian(lag.figure)), expectedText)
 }

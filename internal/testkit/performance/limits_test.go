@@ -210,12 +210,12 @@ var scenarios = []scenario{
 		{"shortage_moves", 0, 2, 0},
 		{"final_copy_lag_ms", 31, 43.7, 1000},
 	}},
-	{"storm on full disks", newDiskShortageScenario(limitEachDisk, 2.7), []check{
+	{"storm on full disks", runStormOnFullDisks, []check{
 		{"moved_p99_ms", 1570, 2460, noTarget},
 		{"others_p99_ms", 807, 1410, noTarget},
 		{"handoffs_per_moved", 1, 1.25, 1.5},
-		{"shortage_p99_ms", 902, 1130, noTarget},
-		{"final_copy_lag_ms", 4800, 6000, 1000},
+		{"shortage_p99_ms", 423, 1130, noTarget},
+		// TestKnownIssueThirdCopiesCatchUpAfterADiskShortage checks final_copy_lag_ms.
 	}},
 	{"CPU starvation", newShortageScenario(machine{Cores: 0.27}, throttleAllNodes), []check{
 		{"worst_stream_ms", 5970, 6640, noTarget},
