@@ -211,3 +211,5 @@ No regression showed, so nothing was bisected. 5f1c3b6c has neither correction. 
 The neighbors' starts were later in both pairs. That was not traced; a starved node now sheds its sessions later.
 
 **Question for 600 nodes, again:** beside 21b13ca5 on the same machines, what do the storm and the compound faults cost now? The run above left open whether its machines or the size made it slow.
+
+**Question for 30 servers:** beside 21b13ca5, what is the storm's p99 at the full bitrate, and are streams per core lower? One machine does not carry 2,010 streams of 6 Mbps.
