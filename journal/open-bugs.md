@@ -65,7 +65,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1671 | Live first delays readers in order | The backlog gets only the rate that live video leaves. | None |
 | K1673 | TypeScript is slow on a lossy link | It uses one TCP connection. | None |
 | K1674 | A stream starts late on a bad link | QUIC is tried only after TCP has fallen behind. | None |
-| K1675 | A storm near the CPU limit never ends | A node starts every takeover at once, its peers' replies get no priority, and each retry repeats the work. | None |
+| K1675 | A storm near the CPU limit causes refusals | [The collapse is fixed](takeover-overload.md). A peer whose replies all stop looks like one behind a one-way cut, which needs a [prompt refusal](bugs/k1731-late-refusal-beside-a-slow-peer.md). | None |
 | K1676 | A region's return moves sessions | The handshakes with the returned nodes take [a tenth of the CPU time](background-pacing.md) for 3 s. | None |
 | K1677 | The storm misses 1 s | Detection and two lease rounds take 0.6 s, and a starved standby [adds the rest](storm-time.md). | None |
 | K1680 | Playbooks continue after a dead host | `any_errors_fatal` with `serial` does not end the later batches for an unreachable host. | None |
@@ -79,3 +79,4 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1688 | `install.yaml` skips a reused machine | It takes an enabled unit for this node's installation. | None |
 | K1689 | Playbooks fail behind a local proxy | `wait-until-ready.yaml` connects from loopback without a PROXY header. | None |
 | K1690 | Six messages mislead | Each passes on the error of a lower layer, or names one of several causes. | `baton.TestKnownIssueErrorOfADurationNamesItsUnits` |
+| K1722 | No archiving while half of the sites are down | The settings that allow deletions need a majority of the sites, and [uploads use them too](bugs/k1721-missing-object-during-an-outage.md). | None |

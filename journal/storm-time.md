@@ -212,4 +212,38 @@ The neighbors' starts were later in both pairs. That was not traced; a starved n
 
 **Question for 600 nodes, again:** beside 21b13ca5 on the same machines, what do the storm and the compound faults cost now? The run above left open whether its machines or the size made it slow.
 
+[The benchmarks](../docs/benchmarks.md#regional-storm-on-separate-machines) have the result, at 945c75a0. **The compound faults no longer collapse, and the storm's p99 has not improved.**
+21b13ca5 collapsed on these machines: its acks stayed over 5 s late at p99 for 24 s. So the run at ce4e4e1a was probably no regression, but it had no control.
+One more storm polled the peers at stretched intervals too, as before 4dc7dd9e. It had 19.2 streams per core against 18.3 and 17.7, and a p99 of 2,185, within the spread of the others. That was not restored.
+
+This is the first storm of 945c75a0: **800 at p50 and 2,838 at p99, or 2 and 7 times the limit.** The figures of 21b13ca5, in parentheses, are from the next run, in which the hosts withheld half as much.
+
+| Phase ends, in ms after the old owner's last ack | p50 | p90 | p99 | Last |
+|---|---|---|---|---|
+| The client gives up the old owner | 239 (324) | 337 (416) | 663 (605) | 3,341 (1,133) |
+| `Resume` arrives | 712 (771) | 1,069 (1,169) | 1,897 (1,670) | 4,263 (2,778) |
+| The first new ack arrives | 736 (792) | 1,173 (1,187) | 2,443 (1,710) | 4,263 (3,036) |
+| The same, by each machine's last stream | 2,007 (1,502) | 3,562 (1,788) | 4,263 (3,036) | 4,263 (3,036) |
+| **Durations** | | | | |
+| Prepare | 128 (125) | 169 (159) | 277 (274) | 582 (444) |
+| Waiting for the fence after that | 18 (3) | 107 (87) | 323 (509) | 1,304 (767) |
+| Writing a tail | 0 (0) | 0 (65) | 172 (234) | 633 (1,176) |
+| Propose | 138 (130) | 209 (168) | 365 (268) | 908 (603) |
+
+In the first 2 s the median neighbor computed on 3.6 of 6 cores, was idle on 1.6, waited for its disk on 0.1, lost 0.6 to its host, and sent 0.58 Gbit/s.
+**The slowest 1% waited outside their takeover,** whose steps took 490 ms in all at their mean. In every run, one or two of the 12 load machines of the moved streams lacked CPU time:
+their harness lag was 56 to 1,159 ms at p99, although that of the whole run was within the valid 50. One such machine has 8% of the moved streams, and so decides their p99.
+The benchmarks therefore also give the p99 without them. That filter was chosen after the runs.
+
+Under the compound faults, the logs had 13,704 moves of late sessions and 4,852 returns home. The returns alone exceed the goal of 4,000 moves.
+Lease retransmissions fell from 868,000 to 40,000, round timeouts from 199,000 to 38,000, and dials from 733,000 to 514,000. The worst read, 7.5 s in both, was not traced.
+
+| What stands in the way | Measurement | Not built |
+|---|---|---|
+| Two lease rounds after the detection, and the client's trips | 266 and 190 of the typical 736, after 239 | A takeover that starts at the standby's suspicion |
+| Hosts that withhold CPU time from a standby or a client | Without starved load machines the p99 is still 1,742 and 1,806. A tenth of the neighbors lost over 2.3 cores. | [A second standby](passing-lateness.md) was tried and removed |
+| Tunnels at their limit of packets | 23,000 to 25,000 per second each way under the compound faults at ce4e4e1a, of which 11,000 are the clients' | Fewer packets per chunk between client and node |
+| The start of a stream, for those that do not move | 510 to 550 at p50 and 1,190 to 1,660 at p99 | Early data for a new session |
+| A full uplink at 6 Mbps | 770 for the tail of the slowest 1% | [The tail during the proposal](rebuilt-tails.md), whose bound in the model is 77 at p99 |
+
 **Question for 30 servers:** beside 21b13ca5, what is the storm's p99 at the full bitrate, and are streams per core lower? One machine does not carry 2,010 streams of 6 Mbps.

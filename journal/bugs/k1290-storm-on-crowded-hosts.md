@@ -6,4 +6,4 @@
 
 **What stands in the way:** a host's one queue for all packets is nearly full before the fault, and a handoff crosses it about ten times. In the model the median stream alone takes 980 ms, against 680 on quiet hosts.
 
-**Next:** repeat the run on 600 nodes with the new standbys.
+With the new standbys, 600 nodes on 120 machines had a p99 of 2.8 and 8.8 s, and of 1.7 and 1.8 s without the load machines that lacked CPU time.
