@@ -247,3 +247,8 @@ Lease retransmissions fell from 868,000 to 40,000, round timeouts from 199,000 t
 | A full uplink at 6 Mbps | 770 for the tail of the slowest 1% | [The tail during the proposal](rebuilt-tails.md), whose bound in the model is 77 at p99 |
 
 **Question for 30 servers:** beside 21b13ca5, what is the storm's p99 at the full bitrate, and are streams per core lower? One machine does not carry 2,010 streams of 6 Mbps.
+
+[The benchmarks](../docs/benchmarks.md#regional-storm-on-separate-machines) have the three pairs. **cc0cbe36 was better in one and worse in two, and 21b13ca5 met the 1 s in those two.**
+The four runs whose worst neighbor lost 3 cores or more all missed it, and the two others were both of 21b13ca5. So the pairs neither show nor exclude a regression.
+If there is one, the suspects are the later relief of a starved node and the third copies that ignore CPU delay. Pairs on hosts whose starvation is injected would tell.
+On an idle machine a53ef0cd needs about 6% more CPU time at 6 Mbps. That was not traced, and the event queue accounts for 0 to 4%.
