@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxChunkMilliseconds is the longest that a chunk is taken to last.
-	maxChunkMilliseconds = 1000
+	// MaxChunkMilliseconds is the longest that a chunk is taken to last.
+	MaxChunkMilliseconds = 1000
 	// maxKeyframeSegments bounds the search for the next keyframe, which covers that many reconnects.
 	maxKeyframeSegments = 8
 )
@@ -66,7 +66,7 @@ func (s *Service) FindStartTime(name string, at time.Time, done func(Position, e
 			complete := func(offset protocol.Offset) {
 				done(Position{Offset: offset, IsProvisional: next.IsPending && !next.IsOverdue && elapsed > 0, IsKeyframeTrimmed: s.isKeyframeTrimmed}, nil)
 			}
-			fallback, isRecent := next.Offset, chunk.Length > 0 && elapsed <= maxChunkMilliseconds
+			fallback, isRecent := next.Offset, chunk.Length > 0 && elapsed <= MaxChunkMilliseconds
 			if isRecent {
 				fallback = max(chunk.Offset, s.snapshot.Record.StartOffset)
 			}
@@ -129,7 +129,7 @@ func (s *search) applyLastEnd(position Position, at time.Time) Position {
 type timedChunk struct {
 	protocol.ChunkHeader
 	time int64
-	// duration is that of the previous chunk, as in a playlist, or else maxChunkMilliseconds.
+	// duration is that of the previous chunk, as in a playlist, or else MaxChunkMilliseconds.
 	duration int64
 }
 
@@ -264,7 +264,7 @@ func estimateDuration(previous, chunk protocol.ChunkHeader) int64 {
 	if step := chunk.Timestamp - previous.Timestamp; step > 0 && chunk.Flags&protocol.FlagDiscontinuity == 0 {
 		return step.Milliseconds()
 	}
-	return maxChunkMilliseconds
+	return MaxChunkMilliseconds
 }
 
 // findKeyframeBelow returns the last retained keyframe below end, or fallback if a discontinuity follows it.

@@ -10,6 +10,8 @@ import (
 const (
 	// maxDateOverlap is below half a frame at 60 Hz. It covers rounding, and a clock that is 0.1% fast.
 	maxDateOverlap = 8 * time.Millisecond
+	// maxBurst is the most by which a date precedes its chunk. A longer burst is an upload or a backlog.
+	maxBurst = time.Second
 	// After a reload, Chromium continues with any segment whose date is within dateMatchDistance of the expected one.
 	dateMatchDistance = time.Second
 )
@@ -19,7 +21,17 @@ func measureOverlap(earlier, later Segment, distance time.Duration) time.Duratio
 	if earlier.Time == 0 || later.Time == 0 {
 		return 0
 	}
-	return time.UnixMilli(earlier.Time).Add(distance).Sub(time.UnixMilli(later.Time))
+	return time.UnixMilli(earlier.getDate()).Add(distance).Sub(time.UnixMilli(later.getDate()))
+}
+
+// measureBurst returns the milliseconds by which a segment is dated before its first chunk. Most inputs start with a burst,
+// by which the segment would overlap every later one. The date stays within the pause before it, where it selects the same chunk.
+func measureBurst(startTime, endTime int64, duration time.Duration, pause int64) int32 {
+	burst := startTime + duration.Milliseconds() - endTime
+	if endTime == 0 || burst <= maxDateOverlap.Milliseconds() || burst > min(pause, maxBurst.Milliseconds()) {
+		return 0
+	}
+	return int32(burst)
 }
 
 // omitReplayOverlaps sets omitsDate where a segment overlaps the dates that follow from the last listed one.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 )
 
@@ -164,4 +165,39 @@ func TestLastSegmentOfOneFrameHasTheDurationOfThePrecedingFrame(t *testing.T) {
 	require.Equal(t, frameDuration, segments[1].Duration)
 	log.record.Trim(log.sealed[0].End)
 	require.Equal(t, segments[1:], listSegments(t, NewService(log), Replay))
+}
+
+// A clip is selected by the chunks' times, so a player must derive the same dates.
+func TestDatesEqualChunkTimesAfterAnInitialBurst(t *testing.T) {
+	for _, separator := range []string{"", "|", "S"} {
+		log := new(memoryLog)
+		for range 2 {
+			log.apply(separator).applyWithTimes("D", time.Minute).applyWithTimes(".", 0).applyWithTimes("..K...K...", frameDuration)
+		}
+		segments := deriveDates(t, parseDates(t, buildPlaylist(t, NewService(log.apply("E")), Replay)))
+		require.Len(t, segments, 6)
+		for index, segment := range segments {
+			expected := log.chunks[4*index].Time
+			if index%3 == 0 {
+				expected -= frameDuration.Milliseconds()
+			}
+			require.Equal(t, expected, segment.date.UnixMilli(), "separator=%q, index=%d", separator, index)
+		}
+	}
+}
+
+// An earlier date would select the previous session's last keyframe.
+func TestBurstDatesNoSegmentWithinThePreviousSession(t *testing.T) {
+	log := new(memoryLog).applyWithTimes("D...", frameDuration).applyWithTimes("D", time.Second).applyWithTimes(".", 0).applyWithTimes("..K...", frameDuration)
+	segments := parseDates(t, buildPlaylist(t, NewService(log.apply("E")), Replay))
+	require.Equal(t, log.chunks[4].Time, segments[1].date.UnixMilli())
+}
+
+func TestKnownIssueDatesEqualChunkTimesAfterALaterBurst(t *testing.T) {
+	const message = "the date that a player derives"
+	knownissue.ExpectFailure(t, "K1625", message)
+	log := new(memoryLog).applyWithTimes("D...K", frameDuration).applyWithTimes(".", 0).applyWithTimes("..K...", frameDuration)
+	for index, segment := range deriveDates(t, parseDates(t, buildPlaylist(t, NewService(log.apply("E")), Replay))) {
+		require.Equal(t, log.chunks[4*index].Time, segment.date.UnixMilli(), message)
+	}
 }

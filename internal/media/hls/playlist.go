@@ -116,7 +116,7 @@ func encodeSegments(segments []Segment, kind Kind, discontinuity uint64, formatU
 		for ; discontinuity < segment.Discontinuity; discontinuity++ {
 			text, derivedTime = append(text, "#EXT-X-DISCONTINUITY\n"...), time.Time{}
 		}
-		if startTime := time.UnixMilli(segment.Time).UTC(); segment.getListedTime() != 0 && (kind == Live || startTime.Sub(derivedTime).Abs() > 2*time.Millisecond) {
+		if startTime := time.UnixMilli(segment.getDate()).UTC(); segment.getListedTime() != 0 && (kind == Live || startTime.Sub(derivedTime).Abs() > 2*time.Millisecond) {
 			text, derivedTime = startTime.AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n"), startTime
 		}
 		derivedTime = derivedTime.Add(segment.Duration)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -23,15 +24,19 @@ type Segment struct {
 	Sequence
 	// continuesPictures reports a discontinuity without a keyframe.
 	continuesPictures bool
-	// omitsDate is set if Time overlaps an earlier date of the playlist.
+	// omitsDate is set if the date overlaps an earlier one of the playlist.
 	omitsDate bool
+	// burstMilliseconds is the result of measureBurst for the first segment of a timeline.
+	burstMilliseconds int32
 }
+
+func (s Segment) getDate() int64 { return s.Time - int64(s.burstMilliseconds) }
 
 func (s Segment) getListedTime() int64 {
 	if s.omitsDate {
 		return 0
 	}
-	return s.Time
+	return s.getDate()
 }
 
 // Sequence holds the numbers of a media segment.
@@ -61,17 +66,24 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 		// the chunk before its frame. If that is unknown, previous has the timestamp of last.
 		var first, previous, last protocol.ChunkHeader
 		var sequence Sequence
-		var startTime int64
-		completeSegment := func(end protocol.Offset, endTimestamp time.Duration) bool {
+		// pause is the time without media before first, if that starts a timeline. lastTime is that of last.
+		var startTime, lastTime, pause int64
+		// endTime is that of the next segment on the same timeline, or 0.
+		completeSegment := func(end protocol.Offset, endTimestamp time.Duration, endTime int64) bool {
 			duration := min(max(endTimestamp-first.Timestamp, minSegmentDuration), maxSegmentDuration)
-			return first.Length == 0 || yield(Segment{first.Offset, end, duration, startTime, sequence, isDiscontinuity(first) && first.Flags&protocol.FlagKeyframe == 0, false})
+			return first.Length == 0 || yield(Segment{
+				Start: first.Offset, End: end, Duration: duration, Time: startTime, Sequence: sequence,
+				continuesPictures: isDiscontinuity(first) && first.Flags&protocol.FlagKeyframe == 0,
+				burstMilliseconds: measureBurst(startTime, endTime, duration, pause),
+			})
 		}
 		flags := parts[0].flagsBefore
 		for _, part := range parts {
 			times := part.timeline.ComputeTimes(part.marks)
+			lastTime = part.preceding.Time
 			for markIndex, mark := range part.marks {
 				if isDiscontinuity(mark) {
-					shouldContinue := completeSegment(mark.Offset, extrapolateTimestamp(previous, last))
+					shouldContinue := completeSegment(mark.Offset, extrapolateTimestamp(previous, last), 0)
 					if !shouldContinue {
 						return
 					}
@@ -79,11 +91,15 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 					flags.Discontinuities++
 				}
 				if startsSegment(mark) {
-					shouldContinue := completeSegment(mark.Offset, mark.Timestamp)
+					shouldContinue := completeSegment(mark.Offset, mark.Timestamp, mark.Time)
 					if !shouldContinue {
 						return
 					}
 					first, sequence, startTime = mark, newSequence(flags), times[markIndex]
+					pause = 0
+					if isDiscontinuity(mark) {
+						pause = mark.Time - lastTime - read.MaxChunkMilliseconds - 1
+					}
 					flags.Include(mark.Flags &^ protocol.FlagDiscontinuity)
 				}
 				if mark.Timestamp != last.Timestamp {
@@ -103,11 +119,11 @@ func splitSegments(parts []index, isLastSegmentComplete bool) iter.Seq[Segment] 
 				if startsSegment(mark) && previous.Timestamp > mark.Timestamp {
 					previous = mark
 				}
-				last = mark
+				last, lastTime = mark, times[markIndex]
 			}
 		}
 		if isLastSegmentComplete {
-			completeSegment(last.End(), extrapolateTimestamp(previous, last))
+			completeSegment(last.End(), extrapolateTimestamp(previous, last), 0)
 		}
 	}
 }
