@@ -27,7 +27,8 @@ type exampleBroadcast struct {
 	waitForText func(expected string) string
 }
 
-func startExampleBroadcast(t *testing.T, broadcastTimeout string) exampleBroadcast {
+// startExampleBroadcast publishes the earlier recordings before the backend runs, which delays their events.
+func startExampleBroadcast(t *testing.T, broadcastTimeout string, earlierRecordings ...string) exampleBroadcast {
 	source, directory := encodeClip(t, 15, "-c:v libx264 -preset ultrafast -g 25 -c:a aac"), t.TempDir()
 	startProcess(t, exec.Command("go", "build", "-o", directory, "../examples/backend")).requireSuccess()
 	ports, err := localcluster.ReservePorts("")
@@ -39,9 +40,14 @@ func startExampleBroadcast(t *testing.T, broadcastTimeout string) exampleBroadca
 	var manifest localcluster.Manifest
 	require.NoError(t, json.Unmarshal(readFile(t, filepath.Join(directory, localcluster.ManifestFileName)), &manifest))
 	startWithEnvironment := func(arguments ...string) *process {
-		return startProcess(t, exec.Command("sh", append([]string{"-c", `. "$0" && exec "$@"`, filepath.Join(directory, localcluster.EnvironmentFileName)}, arguments...)...))
+		command := exec.Command("sh", append([]string{"-c", `. "$0" && exec "$@"`, filepath.Join(directory, localcluster.EnvironmentFileName)}, arguments...)...)
+		command.Env = append(os.Environ(), "XDG_STATE_HOME="+directory)
+		return startProcess(t, command)
 	}
 
+	for _, path := range earlierRecordings {
+		startWithEnvironment("sh", "-c", `ffmpeg -nostdin -v error -re -i "$1" -c copy -f mpegts - | "$0" publish news`, testenv.BuildBaton(t), path).requireSuccess()
+	}
 	backend := startWithEnvironment(filepath.Join(directory, "backend"), "--listen", backendAddress, "--output-directory", directory)
 	waitForText := func(expected string) (output string) {
 		waitUntil(t, "the backend prints "+expected, func() bool {
@@ -68,6 +74,16 @@ func TestExampleBackendFinishesItsJobsAfterABroadcastTimeout(t *testing.T) {
 	example.waitForText("news~0-preview.mp4 (incomplete")
 	example.waitForText("news~0-clip.mp4")
 	require.NotEmpty(t, hashDecodedFrames(t, filepath.Join(example.directory, "news~0-preview.mp4"), nil))
+}
+
+func TestExampleBackendPreviewsTheBroadcastOfADelayedEvent(t *testing.T) {
+	t.Parallel()
+	recordings := []string{encodeClip(t, 2, "-c:v libx264 -preset ultrafast -g 25 -c:a aac"), encodeClip(t, 3, "-c:v libx264 -preset ultrafast -g 25 -c:a aac")}
+	example := startExampleBroadcast(t, "10m", recordings...)
+	defer stopAgent(example.dev)
+	previewPath := filepath.Join(example.directory, "news~0-preview.mp4")
+	example.waitForText("wrote " + previewPath)
+	require.Len(t, hashDecodedFrames(t, previewPath, nil), len(hashDecodedFrames(t, recordings[0], nil)))
 }
 
 func TestExampleBackendFollowsABroadcastAcrossAKilledOwner(t *testing.T) {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,39 +20,68 @@ type mediaJobs struct {
 	outputDirectory string
 }
 
-// transcodePreview joins at the live edge, and runs until the broadcast ends.
+// transcodePreview joins at the live edge, and runs until the broadcast ends. If the event arrives after that, it reads the recording.
 func (j mediaJobs) transcodePreview(started protocol.Event) error {
-	options := client.ReaderOptions{Follow: true, Range: client.ReadRange{StartsAtLatestKeyframe: true}}
-	return j.runFFmpeg(started.Data, options, "preview.mp4", "-vf", "scale=-2:144", "-fps_mode", "passthrough", "-c:v", "libx264", "-preset", "veryfast", "-c:a", "aac")
+	reader, err := client.NewReader(j.config, started.Data.Stream, client.ReaderOptions{Follow: true, Range: client.ReadRange{StartsAtLatestKeyframe: true}})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	// The reader follows the broadcast that is the latest at its first byte, which is this one unless it has ended since.
+	input := bufio.NewReader(reader)
+	_, readErr := input.Peek(1)
+	broadcast, err := j.findBroadcast(started.Data)
+	outputOptions := []string{"-vf", "scale=-2:144", "-fps_mode", "passthrough", "-c:v", "libx264", "-preset", "veryfast", "-c:a", "aac"}
+	switch {
+	case err != nil:
+		return err
+	case broadcast.EndOffset != nil:
+		reader.Close()
+		recording := client.ReaderOptions{Offset: broadcast.StartOffset, Range: client.ReadRange{EndOffset: *broadcast.EndOffset}}
+		return j.convertRange(started.Data, recording, "preview.mp4", outputOptions...)
+	case readErr != nil:
+		return readErr
+	default:
+		return j.runFFmpeg(started.Data, input, "preview.mp4", outputOptions...)
+	}
 }
 
 // cutClip saves the middle third of a broadcast.
 func (j mediaJobs) cutClip(ended protocol.Event) error {
-	for listed, err := range client.ListBroadcasts(context.Background(), j.config, client.BroadcastFilter{Stream: ended.Data.Stream}) {
-		if err != nil {
-			return err
-		}
-		if listed.ID == ended.Data.Broadcast {
-			third := listed.EndedAt.Sub(listed.StartedAt) / 3
-			period := client.ReadRange{StartTime: listed.StartedAt.Add(third), EndTime: listed.EndedAt.Add(-third)}
-			return j.runFFmpeg(ended.Data, client.ReaderOptions{Range: period}, "clip.mp4", "-c", "copy")
-		}
+	broadcast, err := j.findBroadcast(ended.Data)
+	if err != nil {
+		return err
 	}
-	return errors.New("the broadcast has been deleted")
+	third := broadcast.EndedAt.Sub(broadcast.StartedAt) / 3
+	period := client.ReadRange{StartTime: broadcast.StartedAt.Add(third), EndTime: broadcast.EndedAt.Add(-third)}
+	return j.convertRange(ended.Data, client.ReaderOptions{Range: period}, "clip.mp4", "-c", "copy")
 }
 
-// runFFmpeg feeds ffmpeg from a client.Reader, which continues on another node if its own fails.
-func (j mediaJobs) runFFmpeg(source protocol.EventData, options client.ReaderOptions, fileSuffix string, outputOptions ...string) error {
+func (j mediaJobs) findBroadcast(source protocol.EventData) (protocol.Broadcast, error) {
+	for listed, err := range client.ListBroadcasts(context.Background(), j.config, client.BroadcastFilter{Stream: source.Stream}) {
+		if err != nil || listed.ID == source.Broadcast {
+			return listed, err
+		}
+	}
+	return protocol.Broadcast{}, errors.New("the broadcast has been deleted")
+}
+
+// convertRange feeds ffmpeg from a client.Reader, which continues on another node if its own fails.
+func (j mediaJobs) convertRange(source protocol.EventData, options client.ReaderOptions, fileSuffix string, outputOptions ...string) error {
 	reader, err := client.NewReader(j.config, source.Stream, options)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	return j.runFFmpeg(source, reader, fileSuffix, outputOptions...)
+}
+
+func (j mediaJobs) runFFmpeg(source protocol.EventData, input io.Reader, fileSuffix string, outputOptions ...string) error {
 	path := filepath.Join(j.outputDirectory, source.Broadcast+"-"+fileSuffix)
 	command := exec.Command("ffmpeg", slices.Concat([]string{"-v", "error", "-y", "-f", "mpegts", "-i", "-"}, outputOptions, []string{"file:" + path})...)
-	command.Stdin, command.Stderr = reader, os.Stderr
+	command.Stdin, command.Stderr = input, os.Stderr
 	// After a broadcast has timed out, the reader ends with CodeIncomplete. Run returns that only if ffmpeg succeeded.
-	err = command.Run()
+	err := command.Run()
 	if protocol.GetCode(err) == protocol.CodeIncomplete {
 		fmt.Println("wrote", path, "(incomplete: the publisher did not end the broadcast)")
 		return nil
