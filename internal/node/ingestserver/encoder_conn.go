@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,9 @@ const (
 	encoderTimeout = 10 * time.Second
 	// deadlineSlack lets one deadline serve the reads or writes of a whole second.
 	deadlineSlack = time.Second
+	// recheckTimeout is the last part of a read's timeout. It starts when the rest has expired, so that it finds
+	// the input that arrived during a pause of this process.
+	recheckTimeout = 500 * time.Millisecond
 	// closingTimeout is the time that an encoder has to read the last frame and to close.
 	closingTimeout = 2 * time.Second
 )
@@ -52,8 +56,12 @@ type encoderConn struct {
 }
 
 func (c *encoderConn) Read(buffer []byte) (int, error) {
-	c.extendDeadline(&c.readDeadline, c.SetReadDeadline)
+	c.extendDeadline(&c.readDeadline, c.SetReadDeadline, encoderTimeout-recheckTimeout, deadlineSlack)
 	byteCount, err := c.Conn.Read(buffer)
+	if byteCount == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.extendDeadline(&c.readDeadline, c.SetReadDeadline, recheckTimeout, 0)
+		byteCount, err = c.Conn.Read(buffer)
+	}
 	if count := c.readCount.Load(); count != nil && byteCount > 0 {
 		count.Add(1)
 	}
@@ -64,15 +72,15 @@ func (c *encoderConn) Read(buffer []byte) (int, error) {
 }
 
 func (c *encoderConn) Write(data []byte) (int, error) {
-	c.extendDeadline(&c.writeDeadline, c.SetWriteDeadline)
+	c.extendDeadline(&c.writeDeadline, c.SetWriteDeadline, encoderTimeout, deadlineSlack)
 	return c.Conn.Write(data)
 }
 
-func (c *encoderConn) extendDeadline(deadline *time.Time, setDeadline func(time.Time) error) {
+func (c *encoderConn) extendDeadline(deadline *time.Time, setDeadline func(time.Time) error, timeout, slack time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isClosing && time.Until(*deadline) < encoderTimeout {
-		*deadline = time.Now().Add(encoderTimeout + deadlineSlack)
+	if !c.isClosing && time.Until(*deadline) < timeout {
+		*deadline = time.Now().Add(timeout + slack)
 		_ = setDeadline(*deadline) // If it fails, so does the read or write.
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 // pausingConn is the socket of a process that is paused just before its first read.
@@ -23,8 +21,7 @@ func (c *pausingConn) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func TestKnownIssuePauseOfTheNodeIsNoTimeoutOfTheEncoder(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1653", "read pipe: i/o timeout")
+func TestPauseOfTheNodeIsNoTimeoutOfTheEncoder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodeEnd, encoderEnd := net.Pipe()
 		defer encoderEnd.Close()
