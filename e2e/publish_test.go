@@ -121,3 +121,14 @@ func TestInterruptAppendEndAndStatus(t *testing.T) {
 	require.Contains(t, string(cluster.startClient(cluster.Nodes, "status", "news").requireSuccess()), "0 to 6")
 	require.Contains(t, string(cluster.startClient(cluster.Nodes, "status").requireSuccess()), cluster.Nodes[4].URL)
 }
+
+func TestReadOfATimeWithoutMediaSaysSo(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.publishBytes(cluster.Nodes, "news", []byte("abc"))
+	arguments := []string{"read", "news", "--start-time", "2h", "--end-time", "1h"}
+	raw := cluster.startClient(cluster.Nodes, arguments...)
+	raw.requireSuccess()
+	require.Contains(t, string(raw.stderr.getBytes()), "has no bytes in this range")
+	cluster.startClient(cluster.Nodes, append(arguments, "--format", "mp4")...).requireFailure("the range has no bytes")
+}

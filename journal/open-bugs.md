@@ -27,10 +27,9 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1617 | hls.js loops in an outage | `addFrameToPart` assigns audio by arrival, so the edge that hls.js computes precedes its position. | None |
 | K1618 | A blocking reload lacks its segment | `Service.GetPlaylist` waits 0.6 target durations even while the stream advances. | `llhls.TestKnownIssueBlockingReloadWaitsWhileTheStreamAdvances` |
 | K1619 | Players in one page share six connections | `newHTTPServer` allows only HTTP/1.1. | `api.TestKnownIssueServerAcceptsHTTP2` |
-| K1625 | Adjacent clips overlap | A session's first chunk has the time of its receipt, and no later one may be dated after its own. A burst at the start thus overlaps the next date, and `omitReplayOverlaps` omits every later date of the session. Dating the first chunk or its segment earlier would change what a time means, and dates that 0.4 has listed. | `hls.TestKnownIssueReplayDatesEqualChunkTimesAfterABurst` |
+| K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
 | K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |
 | K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | `forward.TestKnownIssueRunFailsIfATargetRefusesAllMedia` |
-| K1629 | The example backend previews another broadcast | `transcodePreview` reads from the latest keyframe, and ignores the event's broadcast. | None |
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
 | K1631 | A client raises the alert for lost data | The takeover counts an unproven `acked_offset` in `baton_data_loss_refusals_total`. | `sim.TestKnownIssueUnprovenAckedOffsetRaisesNoAlert` |
 | K1632 | `broadcast.resumed` has another epoch than the next chunk | Not traced; `baton-sim replay 900819935660` showed it in 0.4, but not since. | None |
@@ -45,7 +44,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1650 | A live reader fails behind retention | `Reader.OpenLiveRead` tolerates only `bad_offset`. | None |
 | K1651 | A slow node takes a healthy owner's lease | `probeRound.evaluateReplies` takes missing replies for a blocked segment, and writes the record back. | None |
 | K1652 | A refused `Hello` later takes an owner's lease | `Owner.proposeVersion` takes one acceptor's higher promise for a fence. | `sim.TestKnownIssueRefusedHelloTakesNoLeaseLater` |
-| K1653 | A node's pause counts as the encoder's silence | `encoderConn.extendDeadline` sets a deadline in elapsed time, which fails a read before it looks for input. | `ingestserver.TestKnownIssuePauseOfTheNodeIsNoTimeoutOfTheEncoder` |
 | K1654 | `--max-backlog` stays on policed QUIC | `Scheduler.compareTransports` needs a lag of 1.5 s, and does not count blocked writes. | None |
 | K1655 | QUIC takes a longer route for a queue | `sampler.baseRoundTrip` keeps its minimum for 2 to 4 minutes. | `ratecontrol.TestKnownIssueLongerRouteOfAnIdleLinkIsNoQueue` |
 | K1656 | A recovered modem keeps its faded rate | Nothing probes an unused path, or expires `Controller.bytesPerSecond`. | None |
@@ -78,5 +76,4 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1687 | An unknown `baton_skip` is ignored | `hosts.yaml` does not check that each entry matches a node. | `provision.TestKnownIssuePlaybooksRefuseASkipThatNamesNoNode` |
 | K1688 | `install.yaml` skips a reused machine | It takes an enabled unit for this node's installation. | None |
 | K1689 | Playbooks fail behind a local proxy | `wait-until-ready.yaml` connects from loopback without a PROXY header. | None |
-| K1690 | Six messages mislead | Each passes on the error of a lower layer, or names one of several causes. | `baton.TestKnownIssueErrorOfADurationNamesItsUnits` |
 | K1722 | No archiving while half of the sites are down | The settings that allow deletions need a majority of the sites, and [uploads use them too](bugs/k1721-missing-object-during-an-outage.md). | None |

@@ -1,19 +1,31 @@
 package main
 
 import (
+	"bytes"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
-func TestKnownIssueErrorOfADurationNamesItsUnits(t *testing.T) {
-	const message = "the error does not name the unit h"
-	knownissue.ExpectFailure(t, "K1690", message)
-	root := newRootCommand()
-	root.SetArgs([]string{"token", "--ttl", "7d"})
-	err := root.ExecuteContext(t.Context())
-	require.ErrorContains(t, err, "7d")
-	require.Regexp(t, `(\b|\d)h\b`, err.Error(), message)
+func TestErrorsNameTheirRemedy(t *testing.T) {
+	t.Setenv("BATON_CA_FILE", "")
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.StartTLS()
+	defer server.Close()
+	for expected, arguments := range map[string][]string{
+		"168h for 7 days": {"token", "--ttl", "7d"},
+		"set --ca-file":   {"status", "news", "--token", "a", "--server", server.URL},
+		"with https://":   {"status", "news", "--token", "a", "--server", strings.Replace(server.URL, "https", "http", 1)},
+	} {
+		root := newRootCommand()
+		root.SetArgs(arguments)
+		root.SetErr(new(bytes.Buffer))
+		require.ErrorContains(t, addAdvice(root.ExecuteContext(t.Context())), expected)
+	}
 }

@@ -20,7 +20,7 @@ func main() {
 	err := root.ExecuteContext(ctx)
 	exitCode := 0
 	if err != nil {
-		fmt.Fprintln(diagnostics, "baton:", err)
+		fmt.Fprintln(diagnostics, "baton:", addAdvice(err))
 		exitCode = 1
 	}
 	diagnostics.Flush(diagnosticsTimeout)

@@ -14,6 +14,8 @@ const (
 	clearedBacklog     = time.Second
 	// backlogSampleCount statuses span 3 s. A backlog that an outage has left shrinks within them.
 	backlogSampleCount = int(3 * time.Second / publishProgressInterval)
+	// stallSampleCount statuses span the first round trips of a connection, in which nothing is delivered yet.
+	stallSampleCount = int(1500 * time.Millisecond / publishProgressInterval)
 )
 
 // backlogReporter warns while the input is faster than the uplink. It takes a status every publishProgressInterval.
@@ -22,6 +24,9 @@ type backlogReporter struct {
 	samples          []int64
 	reportedBacklog  time.Duration
 	hasReportedLimit bool
+	// stalledCount is the number of consecutive statuses in which a connection delivered nothing.
+	stalledCount     int
+	hasReportedStall bool
 }
 
 func (r *backlogReporter) printEvent(output io.Writer, status client.PublisherStatus) {
@@ -30,8 +35,17 @@ func (r *backlogReporter) printEvent(output io.Writer, status client.PublisherSt
 	} else {
 		r.samples = append(r.samples[max(0, len(r.samples)+1-backlogSampleCount):], status.UnackedBytes)
 	}
+	r.stalledCount++
+	if !status.IsConnected || status.UplinkBitsPerSecond > 0 || status.UnackedBytes == 0 {
+		r.stalledCount, r.hasReportedStall = 0, false
+	}
 	isMeasured, recommended := len(r.samples) == backlogSampleCount, formatBitrate(uint64(status.RecommendedBitsPerSecond))
 	switch {
+	case r.stalledCount > 0: // No bitrate helps.
+		if r.stalledCount >= stallSampleCount && status.LiveDelay >= minReportedBacklog && !r.hasReportedStall {
+			r.hasReportedStall, r.reportedBacklog = true, max(r.reportedBacklog, status.LiveDelay)
+			fmt.Fprintln(output, "warning: no byte reaches the node, so the uplink or the node is down; the input is kept, and sent when one works again")
+		}
 	case isMeasured && status.IsBacklogFull && !r.hasReportedLimit:
 		r.hasReportedLimit = true
 		fmt.Fprintf(output, "warning: the input is slowed down for --max-backlog; an encoder that cannot lower its bitrate to %s may drop frames\n", recommended)

@@ -36,10 +36,22 @@ func TestBacklogIsReportedOnlyWhileItGrows(t *testing.T) {
 	require.Equal(t, 1, strings.Count(changeBacklog(10, 0), "slowed down for --max-backlog"))
 }
 
+func TestUplinkThatDeliversNothingIsReportedOnceAsDown(t *testing.T) {
+	var reporter backlogReporter
+	var output strings.Builder
+	status := client.PublisherStatus{IsConnected: true, RecommendedBitsPerSecond: 557_000}
+	for status.LiveDelay < 10*time.Second {
+		status.UnackedBytes, status.LiveDelay = status.UnackedBytes+100_000, status.LiveDelay+publishProgressInterval
+		reporter.printEvent(&output, status)
+		require.Equal(t, status.LiveDelay >= minReportedBacklog, output.Len() > 0)
+	}
+	require.Regexp(t, "^warning: no byte reaches the node[^\n]*\n$", output.String())
+}
+
 func TestBacklogBehindLiveReadersIsNoWarning(t *testing.T) {
 	var reporter backlogReporter
 	var output strings.Builder
-	status := client.PublisherStatus{IsConnected: true, RecommendedBitsPerSecond: 3_000_000, UnackedDuration: 25 * time.Second, LiveDelay: 1300 * time.Millisecond}
+	status := client.PublisherStatus{IsConnected: true, RecommendedBitsPerSecond: 3_000_000, UplinkBitsPerSecond: 4_000_000, UnackedDuration: 25 * time.Second, LiveDelay: 1300 * time.Millisecond}
 	for range 2 * backlogSampleCount {
 		status.UnackedBytes += 100_000
 		reporter.printEvent(&output, status)

@@ -93,7 +93,7 @@ func printPublishEvents(output io.Writer, previous, status client.PublisherStatu
 		fmt.Fprintf(output, "publishing to %s (%s) at epoch %d from offset %d\n", resume.Node, resume.Endpoint.URL, resume.Epoch, resume.Offset)
 	}
 	if status.LastError != nil && classifyError(status.LastError) != classifyError(previous.LastError) {
-		fmt.Fprintf(output, "disconnected: %v\n", status.LastError)
+		fmt.Fprintf(output, "disconnected: %v\n", addAdvice(status.LastError))
 	}
 	for index, path := range status.Paths {
 		printPathEvent(output, previous.Paths[index], path)

@@ -50,7 +50,7 @@ func newReadCommand() *cobra.Command {
 			case options.Live || options.Range.LiveLog != 0:
 				return copyWithSkips(command, config, arguments[0], options, format)
 			case format == "raw":
-				return copyStream(command.Context(), command.OutOrStdout(), config, arguments[0], &options)
+				return copyStream(command.Context(), command.OutOrStdout(), command.ErrOrStderr(), config, arguments[0], &options)
 			case format == "mp4" || format == "thumbnail":
 				return copyMP4(command.Context(), command.OutOrStdout(), config, arguments[0], options, format == "thumbnail")
 			default:
@@ -72,7 +72,7 @@ func newReadCommand() *cobra.Command {
 	return command
 }
 
-func copyStream(ctx context.Context, output io.Writer, config client.Config, stream string, options *client.ReaderOptions) error {
+func copyStream(ctx context.Context, output, warnings io.Writer, config client.Config, stream string, options *client.ReaderOptions) error {
 	reader, err := client.NewReader(config, stream, *options)
 	if err != nil {
 		return err
@@ -81,6 +81,9 @@ func copyStream(ctx context.Context, output io.Writer, config client.Config, str
 	defer context.AfterFunc(ctx, func() { reader.Close() })()
 	count, err := copyOutput(ctx, output, reader)
 	if err == nil {
+		if count == 0 && (!options.Range.StartTime.IsZero() || !options.Range.EndTime.IsZero()) {
+			fmt.Fprintf(warnings, "warning: stream %q has no bytes in this range of times; 'baton list' has the times of its broadcasts\n", stream)
+		}
 		return nil
 	}
 	reader.Close() // It orders OnStart before the use of options.Offset.
@@ -120,7 +123,7 @@ func newRetryReporter(output io.Writer, isFollowing bool) func(error) {
 	return func(err error) {
 		code := protocol.GetCode(err)
 		if code != reportedCode && (code.IsRetryable() || (isFollowing && code == protocol.CodeNotFound)) {
-			fmt.Fprintf(output, "retrying: %v\n", err)
+			fmt.Fprintf(output, "retrying: %v\n", addAdvice(err))
 		}
 		reportedCode = code
 	}

@@ -155,6 +155,9 @@ func (l *Link) decodeErrorResponse(response *http.Response) error {
 		l.alternatives = reported.Alternatives
 		return &reported.Error
 	}
+	if response.StatusCode == http.StatusBadRequest && l.server.Scheme == "http" {
+		return fmt.Errorf("unexpected HTTP status %d: a server with TLS needs a URL with https://", response.StatusCode)
+	}
 	return fmt.Errorf("unexpected HTTP status %d", response.StatusCode)
 }
 

@@ -65,6 +65,9 @@ func ScanFile(chunks Chunks, readChunk ChunkReader, isThumbnail bool, charge Cha
 	err = f.visitFrames(f.recordBounds(chunks), readChunk, f.addSample)
 	if err == nil && f.dataBytes == 0 {
 		err = protocol.Errorf(protocol.CodeBadRequest, "the range has no whole keyframe or audio for an MP4 file, which needs MPEG-TS; a thumbnail needs video")
+		if f.End == 0 {
+			err = protocol.Errorf(protocol.CodeBadRequest, "the range has no bytes: the stream has no media between its start and its end")
+		}
 		if f.IsProvisional {
 			err = protocol.Errorf(protocol.CodeUnavailable, "the range has no whole keyframe yet: the stream ends within a picture, at offset %d", f.End)
 		}

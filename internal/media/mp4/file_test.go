@@ -115,6 +115,7 @@ func TestInputThatNoFileCanHoldIsRefused(t *testing.T) {
 		"cannot carry this MPEG-2 video":    {mediatest.Samples["mpeg2-video"].Encode(t)},
 		"codec changes from H.264 to H.265": {mediatest.Samples["regular"].Encode(t), mediatest.Samples["h265-open-gop"].Encode(t)},
 		"needs MPEG-TS":                     {[]byte("text")},
+		"the range has no bytes":            nil,
 	} {
 		_, err := mp4.ScanFile(repeatChunks(mediatest.SplitLog(t, sessions...), 1), readNoChunk, false, ignoreCharge)
 		require.ErrorContains(t, err, expected)

@@ -89,6 +89,14 @@ func TestPlacementAvoidsUnhealthyNodes(t *testing.T) {
 	}
 }
 
+func TestOnlyReachableNodesCountAsUnwritableDisks(t *testing.T) {
+	c := startCluster(4, 1)
+	c.GetNode("a0").Disk.IsFull, c.GetNode("b0").Disk.IsFull = true, true
+	c.GetNode("c0").Crash()
+	c.RunFor(2 * time.Second)
+	require.Equal(t, 2, c.monitors["a0"].CountUnwritableDisks())
+}
+
 func TestTailCopyUsesADrainingNodeOnlyForItsWriteQuorum(t *testing.T) {
 	for regionCount, expected := range map[int][]topology.NodeID{2: {"a0", "b0"}, 3: {"a0", "c0"}, 4: {"a0", "c0", "d0"}} {
 		c := startCluster(regionCount, 1)
