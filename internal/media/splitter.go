@@ -49,6 +49,9 @@ type splitter struct {
 	marker        marker
 	hasMainFrame  bool
 	setCopies     mpegts.SetCopyLimiter
+	// tracks are those of the program, or else guessedTracks.
+	tracks         []mpegts.Track
+	programConfigs mpegts.ProgramConfigRepeater
 }
 
 func (s *splitter) addInput(data []byte) {
@@ -73,7 +76,20 @@ func (s *splitter) hasUnwrittenInput() bool {
 	return len(s.buffer) > 0 || len(s.framer.GetPending()) > s.writtenPendingBytes
 }
 
+// addSpan repeats the program config element of AAC in a strict input, like the parameter sets of video.
 func (s *splitter) addSpan(span []byte, kind mpegts.SpanKind) {
+	if s.isStrict && kind == mpegts.SpanPacket {
+		if packets := s.programConfigs.EditPacket(span, s.tracks); packets != nil {
+			for packet := range slices.Chunk(packets, mpegts.PacketBytes) {
+				s.storeSpan(packet, kind)
+			}
+			return
+		}
+	}
+	s.storeSpan(span, kind)
+}
+
+func (s *splitter) storeSpan(span []byte, kind mpegts.SpanKind) {
 	writtenBytes := min(len(span), s.writtenPendingBytes)
 	s.writtenPendingBytes -= writtenBytes
 	stored := span[writtenBytes:]
@@ -148,6 +164,7 @@ func (s *splitter) setTracks(tracks []mpegts.Track) {
 	if mpegts.FindMainTrack(tracks) != s.marker.mainTrack {
 		s.frameScanner, s.headerBytes = mpegts.FrameScanner{}, 0
 	}
+	s.tracks = tracks
 	s.marker.setTracks(tracks)
 }
 

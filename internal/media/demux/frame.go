@@ -4,8 +4,6 @@ import (
 	"io"
 	"unsafe"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-
 	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
@@ -24,19 +22,6 @@ const (
 	entryBytes, markBytes, unitBytes = int(unsafe.Sizeof(mpegts.Entry{})), int(unsafe.Sizeof(protocol.ChunkHeader{})), int(unsafe.Sizeof([]byte{}))
 )
 
-// Format is what a decoder needs besides the frames. It is immutable, and a track keeps its
-// pointer until it changes.
-type Format struct {
-	Codec mpegts.Codec
-	// VPS, SPS and PPS are the parameter sets of H.264 and H.265, as of the last keyframe or complete collection.
-	VPS, SPS, PPS [][]byte
-	// SampleRate and ChannelCount are set for AAC, Opus, MP2 and MP3.
-	SampleRate, ChannelCount int
-	AAC                      mpeg4audio.AudioSpecificConfig
-	// setBytes is the memory of the parameter sets.
-	setBytes int
-}
-
 // Frame is one picture, or one audio frame. For an audio codec that this package cannot split, it
 // is one PES packet. Its slices are shared and immutable.
 type Frame struct {
@@ -45,7 +30,8 @@ type Frame struct {
 	// DurationTicks is 0 for video, and if it is unknown.
 	DurationTicks int64
 	// Units are parts of Data: the NAL units of H.264 and H.265 except delimiters, or the audio frame
-	// without its ADTS or Opus control header. They are nil for a codec that this package cannot split.
+	// without its ADTS or Opus control header, or a program config element.
+	// They are nil for a codec that this package cannot split.
 	Units [][]byte
 	// Marks are the headers of the chunks with flags since the previous frame, up to the one in which this frame starts.
 	Marks []protocol.ChunkHeader

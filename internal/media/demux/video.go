@@ -62,6 +62,7 @@ func (t *track) inspectUnits(frame *Frame, setCopies *mpegts.SetCopyLimiter) (ha
 	if len(frame.Units) > maxFrameUnits {
 		return false, errTooManyUnits
 	}
+	frame.Units = deleteInvalidSets(codec, frame.Units)
 	var sets mpegts.ParameterSets
 	var hasSPS, isIntra bool
 	for _, unit := range frame.Units {
@@ -93,43 +94,6 @@ func (t *track) inspectUnits(frame *Frame, setCopies *mpegts.SetCopyLimiter) (ha
 		frame.Data, frame.Units = data, splitUnits(codec, data)
 	}
 	return hasSlice, nil
-}
-
-// updateSets forgets the earlier sets once a frame has a complete new collection, so that the format does not
-// depend on where the Demuxer started.
-func (t *track) updateSets(sets mpegts.ParameterSets) {
-	isComplete := sets.IsComplete(t.entry.Codec)
-	if t.sets.Includes(sets) && (!isComplete || len(sets) == len(t.sets)) {
-		return
-	}
-	t.isFormatStale = true
-	if isComplete || t.sets == nil {
-		t.sets, t.setBytes = sets, sets.CountBytes()
-		return
-	}
-	for key, unit := range sets {
-		if replaced, found := t.sets[key]; found {
-			t.setBytes += len(unit) - len(replaced)
-		} else {
-			t.setBytes += mpegts.ParameterSets{key: unit}.CountBytes()
-		}
-		t.sets[key] = unit
-	}
-}
-
-// updateFormat copies all sets. A change of some between two keyframes needs no copy, because its frame carries it.
-func (t *track) updateFormat(setCopies *mpegts.SetCopyLimiter) error {
-	codec, sets := t.entry.Codec, t.sets
-	if !setCopies.AdmitCopy(sets) {
-		return errSetCopies
-	}
-	t.format, t.isFormatStale = &Format{Codec: codec, setBytes: t.setBytes}, false
-	lists := [...]*[][]byte{mpegts.NALVideoParameters: &t.format.VPS, mpegts.NALSequenceParameters: &t.format.SPS, mpegts.NALPictureParameters: &t.format.PPS}
-	for _, unit := range splitUnits(codec, sets.EncodeUnits()) {
-		list := lists[mpegts.ClassifyNAL(codec, unit[0])]
-		*list = append(*list, unit)
-	}
-	return nil
 }
 
 // splitUnits returns the NAL units of an Annex B byte stream, except delimiters. It stops at twice

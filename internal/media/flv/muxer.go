@@ -1,12 +1,7 @@
 package flv
 
 import (
-	"bytes"
 	"encoding/binary"
-
-	"github.com/Eyevinn/mp4ff/avc"
-	"github.com/Eyevinn/mp4ff/hevc"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/mpegts"
@@ -49,26 +44,16 @@ func GetCodecID(codec mpegts.Codec) uint32 {
 	}
 }
 
-// IsCarried reports whether the Muxer would write frame. FLV has no ID for MP2. AAC without a standard channel
-// layout needs a program config element for its sequence header.
-func (m *Muxer) IsCarried(frame *demux.Frame) bool {
-	const layerMask, layer3 = 0x06, 0x02
-	switch format := frame.Format; {
-	case frame.Units == nil || frame.TrackIndex >= len(m.formats):
-		return false
-	case format.Codec.IsMPEGAudio():
-		return frame.Data[1]&layerMask == layer3
-	case format.Codec == mpegts.AAC && format.ChannelCount == 0 && m.formats[frame.TrackIndex] != format:
-		return encodeProgramRecord(int(format.AAC.Type), format.SampleRate, frame.Units[0]) != nil
-	default:
-		return true
-	}
+// IsCarried reports whether a Muxer writes frame. FLV has no ID for MP2.
+func IsCarried(frame *demux.Frame) bool {
+	format := frame.Format
+	return frame.TrackIndex <= demux.FirstAudioTrack && format.IsDescribed() && format.Codec != mpegts.MP2
 }
 
 // WriteFrame passes the tags of frame to write, which must not retain them. If sample is not nil, the body
 // continues with its WriteSample. It omits audio that FLV cannot carry, and fails if that applies to the main track.
 func (m *Muxer) WriteFrame(frame *demux.Frame, write func(tag Tag, sample *demux.Frame) error) error {
-	isCarried := m.IsCarried(frame)
+	isCarried := IsCarried(frame)
 	if !isCarried && frame.IsMainTrack() {
 		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry %s, expected H.264, H.265, AAC with a channel layout, Opus or MP3; use SRT", frame.Format.Codec.Name)
 	}
@@ -84,13 +69,9 @@ func (m *Muxer) WriteFrame(frame *demux.Frame, write func(tag Tag, sample *demux
 	}
 	// A decoder resets at a sequence header. Sets that change between keyframes are in the frames.
 	if frame.IsKeyframe && m.formats[frame.TrackIndex] != frame.Format && !frame.Format.Codec.IsMPEGAudio() {
-		record, err := encodeConfiguration(frame)
-		if err != nil {
-			return protocol.Errorf(protocol.CodeBadRequest, "the %s configuration of the stream is not valid: %v", frame.Format.Codec.Name, err)
-		}
 		m.formats[frame.TrackIndex] = frame.Format
-		tag.Body = append(appendTagHeader(nil, frame, packetConfiguration, 0), record...)
-		err = write(tag, nil)
+		tag.Body = append(appendTagHeader(nil, frame, packetConfiguration, 0), frame.Format.EncodeRecord()...)
+		err := write(tag, nil)
 		if err != nil {
 			return err
 		}
@@ -124,34 +105,5 @@ func appendTagHeader(body []byte, frame *demux.Frame, packetType byte, offsetMil
 		return append(append(body, enhancedAudioFormat<<4|packetType), "Opus"...)
 	default:
 		return append(body, legacyMP3Header)
-	}
-}
-
-func encodeConfiguration(frame *demux.Frame) ([]byte, error) {
-	var output bytes.Buffer
-	switch format := frame.Format; format.Codec {
-	case mpegts.H264:
-		record, err := avc.CreateAVCDecConfRec(format.SPS, format.PPS, true)
-		if err == nil {
-			err = record.Encode(&output)
-		}
-		return output.Bytes(), err
-	case mpegts.H265:
-		record, err := hevc.CreateHEVCDecConfRec(format.VPS, format.SPS, format.PPS, false, false, false, true)
-		if err == nil {
-			err = record.Encode(&output)
-		}
-		return output.Bytes(), err
-	case mpegts.AAC:
-		if format.ChannelCount == 0 {
-			return encodeProgramRecord(int(format.AAC.Type), format.SampleRate, frame.Units[0]), nil
-		}
-		return format.AAC.Marshal()
-	default:
-		header := opus.IDHeader{Version: 1, ChannelCount: byte(format.ChannelCount), InputSampleRate: uint32(format.SampleRate)}
-		if format.ChannelCount > 2 {
-			header.ChannelMappingFamily, header.ChannelMappingTable = 1, []byte(opusMappingsByChannelCount[header.ChannelCount])
-		}
-		return header.Marshal()
 	}
 }

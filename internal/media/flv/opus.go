@@ -5,23 +5,10 @@ import (
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
-
-// opusMappingsByChannelCount holds the stream count, coupled stream count and channel mapping that
-// a channel_config_code of MPEG-TS implies for mapping family 1. They are the defaults of libopus.
-var opusMappingsByChannelCount = map[byte]string{
-	1: "\x01\x00\x00",
-	2: "\x01\x01\x00\x01",
-	3: "\x02\x01\x00\x02\x01",
-	4: "\x02\x02\x00\x01\x02\x03",
-	5: "\x03\x02\x00\x04\x01\x02\x03",
-	6: "\x04\x02\x00\x04\x01\x02\x03\x05",
-	7: "\x04\x03\x00\x04\x01\x02\x03\x05\x06",
-	8: "\x05\x03\x00\x06\x01\x02\x03\x04\x05\x07",
-}
 
 // opusConverter prefixes each Opus packet with a control header.
 type opusConverter struct {
@@ -40,7 +27,7 @@ func (c *opusConverter) setConfiguration(record []byte) error {
 	if err != nil {
 		return fmt.Errorf("ignored an invalid sequence header: %w", err)
 	}
-	mapping, hasMapping := opusMappingsByChannelCount[header.ChannelCount]
+	mapping, hasMapping := mpegts.OpusMappingsByChannelCount[header.ChannelCount]
 	isSingleStream := header.ChannelMappingFamily == 0 && header.ChannelCount <= 2
 	isSurround := header.ChannelMappingFamily == 1 && string(header.ChannelMappingTable) == mapping
 	if !hasMapping || (!isSingleStream && !isSurround) {
@@ -59,7 +46,7 @@ func (c *opusConverter) setChannelLayout(config []byte) error {
 	}
 	switch order, channelCount := config[0], config[1]; {
 	case c.hasHeader:
-	case opusMappingsByChannelCount[channelCount] == "" || order >= customOrder && channelCount > 2:
+	case mpegts.OpusMappingsByChannelCount[channelCount] == "" || order >= customOrder && channelCount > 2:
 		c.layoutError = protocol.Errorf(protocol.CodeBadRequest, "unsupported Opus channel layout (order=%d, channel_count=%d), expected 1 to 8 channels in their native order", order, channelCount)
 	default:
 		c.channelCount, c.layoutError = channelCount, nil
@@ -71,9 +58,7 @@ func (c *opusConverter) convertFrame(frame packet) (accessUnit, error) {
 	if c.layoutError != nil {
 		return accessUnit{}, c.layoutError
 	}
-	unit := substructs.OpusAccessUnit{ControlHeader: substructs.OpusControlHeader{PayloadSize: len(frame.data)}, Packet: frame.data}
-	data := make([]byte, unit.MarshalSize())
-	_, err := unit.MarshalTo(data)
+	data, err := mpegts.EncodeOpusUnit(frame.data)
 	return accessUnit{data: data}, err
 }
 

@@ -1,10 +1,8 @@
 package mediatest
 
 import (
-	"bytes"
 	"testing"
 
-	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/mpegts"
 )
 
@@ -23,12 +21,4 @@ func EditFrames(t testing.TB, input []byte, trackIndex int, editPayload func(ind
 		}
 	}
 	return output
-}
-
-// ReplaceSPS returns input, which has H.264, with the result of replace for the SPS of each keyframe.
-func ReplaceSPS(t testing.TB, input []byte, replace func(pictureIndex int, sps []byte) []byte) []byte {
-	sps := Demultiplex(t, SplitLog(t, input)...)[0].Format.SPS[0]
-	return EditFrames(t, input, demux.VideoTrack, func(index int, payload *mpegts.Payload) {
-		payload.Data = bytes.Replace(payload.Data, sps, replace(index, sps), 1)
-	})
 }

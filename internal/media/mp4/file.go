@@ -197,7 +197,7 @@ func (s *frameSelector) addFrame(original demux.Frame) error {
 	var isKept bool
 	s.frame, isKept = s.timeline.ShiftFrame(original)
 	defer func() { s.frame = demux.Frame{} }()
-	isCarried, err := CheckFrame(&s.frame)
+	isCarried, err := CheckFileFrame(&s.frame)
 	isVideo := s.frame.TrackIndex == demux.VideoTrack
 	if err != nil || !isKept || !isCarried || s.isComplete() || (!isVideo && s.isThumbnail) || (isVideo && s.frame.PresentationTicks < s.keyframeTicks) {
 		return err

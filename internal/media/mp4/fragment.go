@@ -7,24 +7,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 
 	"github.com/covey-live/baton/internal/media/demux"
-	"github.com/covey-live/baton/protocol"
 )
-
-// EncodeInit returns the initialization segment of fragments.
-func (f Formats) EncodeInit() ([]byte, error) {
-	var header fmp4.Init
-	for index, format := range f {
-		if format != nil {
-			header.Tracks = append(header.Tracks, &fmp4.InitTrack{ID: index + 1, TimeScale: uint32(getTimeScale(format)), Codec: convertFormat(format)})
-		}
-	}
-	var output seekablebuffer.Buffer
-	err := header.Marshal(&output)
-	if err != nil {
-		return nil, protocol.Errorf(protocol.CodeBadRequest, "the codec configuration of the stream is not valid: %v", err)
-	}
-	return output.Bytes(), nil
-}
 
 // Fragment is the content of a moof and an mdat box.
 type Fragment struct {

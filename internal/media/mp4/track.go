@@ -1,10 +1,7 @@
 package mp4
 
 import (
-	"bytes"
-	"cmp"
 	"math"
-	"slices"
 
 	mp4ff "github.com/Eyevinn/mp4ff/mp4"
 
@@ -25,6 +22,7 @@ type track struct {
 	descriptionNumbers map[formatKey]uint8
 	currentFormat      *demux.Format
 	currentNumber      uint8
+	descriptionBytes   int
 
 	sampleCount int64
 	// startTicks is the first presentation time, and startDelay its distance from the first decode time.
@@ -57,54 +55,4 @@ func (t *track) addFrame(frame *demux.Frame) (added sample, err error) {
 	}
 	t.sampleCount, t.lastDurationTicks, t.endPosition = t.sampleCount+1, frame.DurationTicks, max(t.endPosition, t.position+delay+t.lastDuration)
 	return added, nil
-}
-
-// formatKey is what a description depends on.
-type formatKey struct {
-	vps, sps, pps                        string
-	sampleRate, channelCount, objectType int
-}
-
-func newFormatKey(format *demux.Format) formatKey {
-	getFirst := func(sets [][]byte) string { return string(slices.Concat(sets[:min(len(sets), 1)]...)) }
-	return formatKey{getFirst(format.VPS), getFirst(format.SPS), getFirst(format.PPS), format.SampleRate, format.ChannelCount, int(format.AAC.Type)}
-}
-
-// setFormat encodes each description once. It keeps the current one once there are 255. Video also has its parameter sets in the frames.
-func (t *track) setFormat(frame *demux.Frame) error {
-	t.currentFormat = frame.Format
-	key := newFormatKey(frame.Format)
-	if number, found := t.descriptionNumbers[key]; found || len(t.descriptions) == math.MaxUint8 {
-		t.currentNumber = cmp.Or(number, t.currentNumber)
-		return nil
-	}
-	var formats Formats
-	formats[frame.TrackIndex] = frame.Format
-	data, err := formats.EncodeInit()
-	if err != nil {
-		return err
-	}
-	parsed, err := mp4ff.DecodeFile(bytes.NewReader(data))
-	if err != nil {
-		return err
-	}
-	if t.format == nil {
-		t.format, t.header, t.descriptionNumbers = frame.Format, parsed.Moov.Trak, map[formatKey]uint8{}
-	}
-	description, err := encodeBoxes(parsed.Moov.Trak.Mdia.Minf.Stbl.Stsd.Children...)
-	t.descriptions = append(t.descriptions, description)
-	t.currentNumber = uint8(len(t.descriptions))
-	t.descriptionNumbers[key] = t.currentNumber
-	return err
-}
-
-func encodeBoxes(boxes ...mp4ff.Box) ([]byte, error) {
-	var output bytes.Buffer
-	for _, next := range boxes {
-		err := next.Encode(&output)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return output.Bytes(), nil
 }

@@ -3,8 +3,9 @@ package mpegts
 import (
 	"bytes"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"github.com/covey-live/baton/internal/media/bitstream"
 )
 
 // AudioFormat holds the profile, sample rate and channel bits of an ADTS header. The zero value is no format.
@@ -46,9 +47,12 @@ func MeasureADTS(data []byte) int64 {
 }
 
 // The syntactic elements of a raw_data_block (ISO/IEC 14496-3).
-const singleChannelElement, channelPairElement, lowFrequencyElement, endElement = 0, 1, 3, 7
+const singleChannelElement, channelPairElement, lowFrequencyElement, programConfigElement, endElement = 0, 1, 3, 5, 7
 
-var elementsByChannelConfiguration = map[uint8][]uint64{
+// Each element starts with its ID and an instance tag.
+const elementBits, tagBits = 3, 4
+
+var elementsByChannelConfiguration = map[uint8][]int{
 	1: {singleChannelElement},
 	2: {channelPairElement},
 	3: {singleChannelElement, channelPairElement},
@@ -107,16 +111,25 @@ func (f AudioFormat) encodeSilentFrame() (frame []byte, sampleRate int64) {
 
 // EncodeSilentAAC returns a raw_data_block that gives each channel no scale factor band. All its fields are then zero.
 func EncodeSilentAAC(channelConfiguration uint8) []byte {
-	const elementBits, tagBits, channelBits, maxBlockBytes = 3, 4, 22, 32
-	block, position, tags := make([]byte, maxBlockBytes), 0, map[uint64]uint64{}
-	for _, element := range elementsByChannelConfiguration[channelConfiguration] {
-		bits.WriteBitsUnsafe(block, &position, element<<tagBits|tags[element], elementBits+tagBits)
-		tags[element]++
-		position += channelBits
-		if element == channelPairElement {
-			position += 1 + channelBits // common_window and the second channel
+	var elements []channelElement
+	var tags [endElement]int
+	for _, id := range elementsByChannelConfiguration[channelConfiguration] {
+		elements = append(elements, channelElement{id, tags[id]})
+		tags[id]++
+	}
+	return encodeSilentElements(elements)
+}
+
+func encodeSilentElements(elements []channelElement) []byte {
+	const channelBits = 22
+	var block bitstream.Writer
+	for _, element := range elements {
+		block.WriteBits(element.id<<tagBits|element.tag, elementBits+tagBits)
+		block.WriteBits(0, channelBits)
+		if element.id == channelPairElement {
+			block.WriteBits(0, 1+channelBits) // common_window and the second channel
 		}
 	}
-	bits.WriteBitsUnsafe(block, &position, endElement, elementBits)
-	return block[:(position+7)/8]
+	block.WriteBits(endElement, elementBits)
+	return block.Data
 }

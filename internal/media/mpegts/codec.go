@@ -18,9 +18,12 @@ var (
 // Opus is the audio codec of browsers.
 var Opus = Codec{"Opus", false}
 
+// MP2 and MP3 share their stream types, so only the header of a frame shows them.
+var MP2, MP3 = Codec{"MP2", false}, Codec{"MP3", false}
+
 // IsMPEGAudio reports whether the codec is MP2 or MP3.
 func (c Codec) IsMPEGAudio() bool {
-	return c == codecsByStreamType[0x03] || c == codecsByStreamType[0x04]
+	return c == MP2 || c == MP3 || c == codecsByStreamType[0x03] || c == codecsByStreamType[0x04]
 }
 
 // HasNALUnits reports whether the codec is H264 or H265.

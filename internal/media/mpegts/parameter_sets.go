@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
 
 // maxParameterSetBytes exceeds a set with every scaling list, and bounds ParameterSets to 3 MiB.
@@ -30,8 +29,7 @@ func newParameterSetKey(codec Codec, kind NALKind, unit []byte) parameterSetKey 
 	case kind == NALSequenceParameters && codec == H264:
 		id, _ = bits.ReadGolombUnsigned(skipBytes(body, profileAndLevelBytes), &position)
 	case kind == NALSequenceParameters:
-		var sps h265.SPS
-		_ = sps.Unmarshal(unit)
+		sps, _ := ParseSPS(codec, unit)
 		id = uint32(sps.ID)
 	case len(body) > 0:
 		id = uint32(body[0] >> 4)

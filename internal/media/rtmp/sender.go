@@ -70,7 +70,7 @@ func (s *sender) describeTracks(frames []*demux.Frame) (metadata amf0.ECMAArray,
 		if index < 0 && codec.IsMPEGAudio() && len(frames) < maxHeldFrames {
 			return nil, false
 		}
-		if flv.GetCodecID(codec) != 0 && (index < 0 || s.muxer.IsCarried(frames[index])) {
+		if flv.GetCodecID(codec) != 0 && (index < 0 || flv.IsCarried(frames[index])) {
 			metadata = append(metadata, amf0.ObjectEntry{Key: key, Value: float64(flv.GetCodecID(codec))})
 		}
 	}

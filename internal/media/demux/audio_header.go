@@ -1,0 +1,144 @@
+package demux
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg1audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+)
+
+const (
+	opusSampleRate             = 48_000
+	opusSyncByte, mpegSyncByte = 0x7f, 0xff
+)
+
+// NewAACFormat returns the format of the frames whose ADTS header has config.
+func NewAACFormat(config mpeg4audio.AudioSpecificConfig) *Format {
+	return &Format{Codec: mpegts.AAC, SampleRate: config.SampleRate, ChannelCount: int(config.ChannelConfig + config.ChannelConfig/7), AAC: config}
+}
+
+// WithProgramConfig returns a copy of an AAC format with the channel configuration 0, whose channels config gives.
+func (f Format) WithProgramConfig(config mpegts.ProgramConfig) *Format {
+	f.ProgramConfig, f.ChannelCount = config, config.CountChannels()
+	return &f
+}
+
+// NewOpusFormat returns the format of an Opus track.
+func NewOpusFormat(channelCount int) *Format {
+	return &Format{Codec: mpegts.Opus, SampleRate: opusSampleRate, ChannelCount: channelCount}
+}
+
+// audioHeader describes the frame at the start of some bytes. frameBytes is 0 if none starts there,
+// and may exceed them.
+type audioHeader struct {
+	headerBytes, frameBytes, sampleCount int
+	format                               Format
+}
+
+// setAudioContent gives frame its Format, Units and a copy of data, which header describes.
+func (t *track) setAudioContent(frame *Frame, header audioHeader, data []byte) {
+	format := &header.format
+	if t.format == nil || t.format.Codec != format.Codec || t.format.SampleRate != format.SampleRate || t.format.AAC.Type != format.AAC.Type ||
+		t.format.AAC.ChannelConfig != format.AAC.ChannelConfig || (t.format.ChannelCount != format.ChannelCount && format.ChannelCount > 0) {
+		t.format = new(*format)
+	}
+	unitBytes := len(data) - header.headerBytes
+	if format.ChannelCount == 0 {
+		data, unitBytes = t.normalizeProgramConfig(data)
+	}
+	frame.Format, frame.Data = t.format, slices.Clone(data)
+	frame.Units = [][]byte{frame.Data[len(data)-unitBytes:]}
+}
+
+// normalizeProgramConfig returns frame with the track's element, so that a receiver of MPEG-TS can start at any frame.
+// The last unitBytes follow the element, which the other containers have in their headers.
+func (t *track) normalizeProgramConfig(frame mpegts.ADTSFrame) (data []byte, unitBytes int) {
+	blocks, config := frame.GetBlocks(), t.format.ProgramConfig
+	if !mpegts.StartsWithProgramConfig(blocks) {
+		return frame.InsertProgramConfig(config), len(blocks)
+	}
+	if config == "" || string(blocks[:min(len(config), len(blocks))]) != string(config) {
+		config = mpegts.ParseProgramConfig(blocks)
+		if config != "" {
+			t.format = t.format.WithProgramConfig(config)
+		}
+	}
+	return frame, cmp.Or(len(blocks)-len(config), len(blocks))
+}
+
+func (t *track) selectAudioParser() func([]byte) audioHeader {
+	switch codec := t.entry.Codec; {
+	case codec == mpegts.AAC:
+		return parseADTSHeader
+	case codec == mpegts.Opus && t.entry.GetOpusChannelCount() > 0:
+		return t.parseOpusHeader
+	case codec.IsMPEGAudio():
+		return parseMPEGAudioHeader
+	default:
+		return nil
+	}
+}
+
+func parseADTSHeader(data []byte) audioHeader {
+	if len(data) < mpegts.ADTSHeaderBytes && data[0] == mpegSyncByte {
+		return audioHeader{frameBytes: mpegts.ADTSHeaderBytes}
+	}
+	if mpegts.ParseAudioFormat(data) == (mpegts.AudioFormat{}) || int(data[2]>>2&15) >= len(mpegts.AACSampleRates) {
+		return audioHeader{}
+	}
+	frame := mpegts.ADTSFrame(data)
+	config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectType(data[2]>>6 + 1), SampleRate: mpegts.AACSampleRates[data[2]>>2&15], ChannelConfig: frame.GetChannelConfiguration()}
+	return audioHeader{frame.CountHeaderBytes(), frame.GetLength(), frame.CountBlocks() * mpeg4audio.SamplesPerAccessUnit, *NewAACFormat(config)}
+}
+
+func (t *track) parseOpusHeader(data []byte) audioHeader {
+	if data[0] != opusSyncByte { // The library allocates an error, which would happen for each skipped byte.
+		return audioHeader{}
+	}
+	var unit substructs.OpusAccessUnit
+	frameBytes, err := unit.Unmarshal(data)
+	if err != nil {
+		return audioHeader{}
+	}
+	return audioHeader{frameBytes - len(unit.Packet), frameBytes, int(opus.PacketDuration2(unit.Packet)), *NewOpusFormat(t.entry.GetOpusChannelCount())}
+}
+
+func parseMPEGAudioHeader(data []byte) audioHeader {
+	// mediacommon lacks MPEG-2.5, which is MPEG-2 with a cleared syncBit and half the sample rate.
+	const syncBit, minBytes = 0x10, 5
+	if data[0] != mpegSyncByte {
+		return audioHeader{}
+	}
+	if len(data) < minBytes {
+		return audioHeader{frameBytes: minBytes}
+	}
+	var fields [minBytes]byte
+	copy(fields[:], data)
+	isVersion25 := fields[1]&syncBit == 0
+	fields[1] |= syncBit
+	var header mpeg1audio.FrameHeader
+	err := header.Unmarshal(fields[:])
+	if err != nil || (isVersion25 && !header.MPEG2) {
+		return audioHeader{}
+	}
+	if isVersion25 {
+		header.SampleRate /= 2
+	}
+	format := Format{Codec: mpegts.MP3, SampleRate: header.SampleRate, ChannelCount: 2}
+	if header.Layer == 2 {
+		format.Codec = mpegts.MP2
+	}
+	if header.ChannelMode == mpeg1audio.ChannelModeMono {
+		format.ChannelCount = 1
+	}
+	frameBytes := header.SampleCount() / 8 * header.Bitrate / header.SampleRate
+	if header.Padding {
+		frameBytes++
+	}
+	return audioHeader{0, frameBytes, header.SampleCount(), format}
+}

@@ -1,0 +1,61 @@
+package demux
+
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+)
+
+// deleteInvalidSets removes each SPS that no decoder accepts, so that its frame gets the previous one like a frame without any.
+func deleteInvalidSets(codec mpegts.Codec, units [][]byte) [][]byte {
+	return slices.DeleteFunc(units, func(unit []byte) bool {
+		if mpegts.ClassifyNAL(codec, unit[0]) != mpegts.NALSequenceParameters {
+			return false
+		}
+		_, isValid := mpegts.ParseSPS(codec, unit)
+		return !isValid
+	})
+}
+
+// updateSets forgets the earlier sets once a frame has a complete new collection, so that the format does not
+// depend on where the Demuxer started.
+func (t *track) updateSets(sets mpegts.ParameterSets) {
+	isComplete := sets.IsComplete(t.entry.Codec)
+	if t.sets.Includes(sets) && (!isComplete || len(sets) == len(t.sets)) {
+		return
+	}
+	t.isFormatStale = true
+	if isComplete || t.sets == nil {
+		t.sets, t.setBytes = sets, sets.CountBytes()
+		return
+	}
+	for key, unit := range sets {
+		if replaced, found := t.sets[key]; found {
+			t.setBytes += len(unit) - len(replaced)
+		} else {
+			t.setBytes += mpegts.ParameterSets{key: unit}.CountBytes()
+		}
+		t.sets[key] = unit
+	}
+}
+
+// updateFormat copies all sets. A change of some between two keyframes needs no copy, because its frame carries it.
+func (t *track) updateFormat(setCopies *mpegts.SetCopyLimiter) error {
+	codec, sets := t.entry.Codec, t.sets
+	if !setCopies.AdmitCopy(sets) {
+		return errSetCopies
+	}
+	t.format, t.isFormatStale = &Format{Codec: codec, setBytes: t.setBytes}, false
+	lists := [...]*[][]byte{mpegts.NALVideoParameters: &t.format.VPS, mpegts.NALSequenceParameters: &t.format.SPS, mpegts.NALPictureParameters: &t.format.PPS}
+	for _, unit := range splitUnits(codec, sets.EncodeUnits()) {
+		list := lists[mpegts.ClassifyNAL(codec, unit[0])]
+		*list = append(*list, unit)
+	}
+	for _, unit := range t.format.SPS {
+		if sps, _ := mpegts.ParseSPS(codec, unit); !sps.IsEnhancement {
+			t.format.Picture = &sps
+			break
+		}
+	}
+	return nil
+}
