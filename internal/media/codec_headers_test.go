@@ -167,7 +167,8 @@ func replaceUnits(t *testing.T, input []byte, kind mpegts.NALKind, replace func(
 	return mediatest.EditFrames(t, input, demux.VideoTrack, func(index int, payload *mpegts.Payload) {
 		units := bytes.Split(payload.Data, mpegts.StartCode)
 		for position, unit := range units {
-			if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 && mpegts.ClassifyNAL(payload.Entries[demux.VideoTrack].Codec, unit[0]) == kind {
+			unit = bytes.TrimRight(unit, "\x00")
+			if len(unit) > 0 && mpegts.ClassifyNAL(payload.Entries[demux.VideoTrack].Codec, unit[0]) == kind {
 				units[position] = replace(index, slices.Clone(unit))
 			}
 		}

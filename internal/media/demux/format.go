@@ -18,7 +18,7 @@ type Format struct {
 	Codec mpegts.Codec
 	// VPS, SPS and PPS are the parameter sets of H.264 and H.265, as of the last keyframe or complete collection.
 	VPS, SPS, PPS [][]byte
-	// Picture has the fields of the first SPS of the base layer.
+	// Picture has the fields of the first valid SPS of the base layer, or is nil.
 	Picture *mpegts.SPS
 	// SampleRate and ChannelCount are set for AAC, Opus, MP2 and MP3. AAC has no channels until its ProgramConfig, if it needs one.
 	SampleRate, ChannelCount int
@@ -30,6 +30,10 @@ type Format struct {
 
 // IsDescribed reports whether the format has the fields that the header of a container needs.
 func (f *Format) IsDescribed() bool { return f.Picture != nil || f.ChannelCount > 0 }
+
+// IsRefused reports whether an output that does not carry the frame must fail. That is so for the main track,
+// unless a later header may describe it.
+func (f Frame) IsRefused() bool { return f.IsMainTrack() && (f.Units == nil || f.Format.IsDescribed()) }
 
 // EncodeRecord returns the decoder configuration, which MP4 and FLV share, or nil for a codec without one. It requires IsDescribed.
 func (f *Format) EncodeRecord() []byte {

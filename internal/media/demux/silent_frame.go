@@ -50,6 +50,7 @@ func (f *Format) encodeSilentMPEGFrame() (data, unit []byte, sampleCount int) {
 		start[3] = monoMode
 	}
 	header := parseMPEGAudioHeader(start)
-	data = append(start, make([]byte, header.frameBytes-len(start))...)
+	data = make([]byte, header.frameBytes)
+	copy(data, start)
 	return data, data, header.sampleCount
 }

@@ -62,7 +62,7 @@ func (t *track) inspectUnits(frame *Frame, setCopies *mpegts.SetCopyLimiter) (ha
 	if len(frame.Units) > maxFrameUnits {
 		return false, errTooManyUnits
 	}
-	frame.Units = deleteInvalidSets(codec, frame.Units)
+	frame.Units = t.deleteInvalidSets(frame.Units)
 	var sets mpegts.ParameterSets
 	var hasSPS, isIntra bool
 	for _, unit := range frame.Units {

@@ -7,7 +7,12 @@ import (
 )
 
 // deleteInvalidSets removes each SPS that no decoder accepts, so that its frame gets the previous one like a frame without any.
-func deleteInvalidSets(codec mpegts.Codec, units [][]byte) [][]byte {
+// Without a valid previous one the set stays, and only outputs of MPEG-TS carry its frames.
+func (t *track) deleteInvalidSets(units [][]byte) [][]byte {
+	codec := t.entry.Codec
+	if t.format == nil || !t.format.IsDescribed() {
+		return units
+	}
 	return slices.DeleteFunc(units, func(unit []byte) bool {
 		if mpegts.ClassifyNAL(codec, unit[0]) != mpegts.NALSequenceParameters {
 			return false
@@ -45,6 +50,7 @@ func (t *track) updateFormat(setCopies *mpegts.SetCopyLimiter) error {
 	if !setCopies.AdmitCopy(sets) {
 		return errSetCopies
 	}
+	wasDescribed := t.format != nil && t.format.IsDescribed()
 	t.format, t.isFormatStale = &Format{Codec: codec, setBytes: t.setBytes}, false
 	lists := [...]*[][]byte{mpegts.NALVideoParameters: &t.format.VPS, mpegts.NALSequenceParameters: &t.format.SPS, mpegts.NALPictureParameters: &t.format.PPS}
 	for _, unit := range splitUnits(codec, sets.EncodeUnits()) {
@@ -52,10 +58,11 @@ func (t *track) updateFormat(setCopies *mpegts.SetCopyLimiter) error {
 		*list = append(*list, unit)
 	}
 	for _, unit := range t.format.SPS {
-		if sps, _ := mpegts.ParseSPS(codec, unit); !sps.IsEnhancement {
+		if sps, isValid := mpegts.ParseSPS(codec, unit); isValid && !sps.IsEnhancement {
 			t.format.Picture = &sps
 			break
 		}
 	}
+	t.hasKeyframe = t.hasKeyframe && wasDescribed == t.format.IsDescribed() // The outputs that waited for a valid SPS start at a keyframe.
 	return nil
 }

@@ -51,11 +51,11 @@ func IsCarried(frame *demux.Frame) bool {
 }
 
 // WriteFrame passes the tags of frame to write, which must not retain them. If sample is not nil, the body
-// continues with its WriteSample. It omits audio that FLV cannot carry, and fails if that applies to the main track.
+// continues with its WriteSample. It omits a frame that FLV cannot carry, unless that IsRefused.
 func (m *Muxer) WriteFrame(frame *demux.Frame, write func(tag Tag, sample *demux.Frame) error) error {
 	isCarried := IsCarried(frame)
-	if !isCarried && frame.IsMainTrack() {
-		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry %s, expected H.264, H.265, AAC with a channel layout, Opus or MP3; use SRT", frame.Format.Codec.Name)
+	if !isCarried && frame.IsRefused() {
+		return protocol.Errorf(protocol.CodeBadRequest, "RTMP output cannot carry %s, expected H.264, H.265, AAC, Opus or MP3; use SRT", frame.Format.Codec.Name)
 	}
 	if !isCarried {
 		return nil

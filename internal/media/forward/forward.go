@@ -68,13 +68,13 @@ type connection interface {
 	Close()
 }
 
-func (t Target) dial(ctx context.Context, onFailure func(error)) (connection, error) {
+func (t Target) dial(ctx context.Context, onFailure func(error), onOmission func(text string)) (connection, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, dialTimeout, errDialTimeout)
 	defer cancel()
 	if t.address.Scheme == "srt" {
 		return srt.DialTarget(ctx, t.address, onFailure)
 	}
-	return rtmp.DialTarget(ctx, t.address, onFailure)
+	return rtmp.DialTarget(ctx, t.address, onFailure, onOmission)
 }
 
 // Run forwards source until its broadcast ends, and closes it. It fails if the source does, or if a target

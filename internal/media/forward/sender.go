@@ -68,7 +68,7 @@ func (s *sender) explainEnd(lastErr error) error {
 func (s *sender) sendFrames(ctx context.Context, frames []*demux.Frame) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	output, err := s.dial(ctx, fail)
+	output, err := s.dial(ctx, fail, s.reportChange)
 	if err != nil {
 		return err
 	}

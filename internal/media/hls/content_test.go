@@ -171,6 +171,10 @@ func TestEverySampleIsServedFrameForFrame(t *testing.T) {
 				for _, chunk := range log.chunks {
 					stored = append(stored, chunk.Payload...)
 				}
+				if isStrict && sample.HasProgramConfig { // Ingest has added the element to some frames.
+					require.Equal(t, mediatest.HashDecodedFrames(t, input), mediatest.HashDecodedFrames(t, stored))
+					expected["audio"] = hashFrames(t, stored)["audio"]
+				}
 				requireFrames(stored, "")
 				if !isStrict {
 					require.True(t, bytes.Equal(input, stored))
@@ -194,7 +198,7 @@ func TestEverySampleIsServedFrameForFrame(t *testing.T) {
 					}
 					requireContinuousTimestamps(t, file, lastTicks)
 				}
-				if !isStrict && len(expected["video"]) > 0 && !sample.HasProgramConfig {
+				if isStrict == sample.HasProgramConfig && len(expected["video"]) > 0 {
 					// Intra refresh takes one segment to complete a picture.
 					joined := hashFrames(t, slices.Concat(files[max(1, len(files)-2):]...))["video"]
 					require.GreaterOrEqual(t, len(joined), 50)

@@ -39,6 +39,8 @@ type File struct {
 	Start, End protocol.Offset
 	// IsProvisional means that the last picture is omitted because the chunk at End, which would show its end, is not committed.
 	IsProvisional bool
+	// Omitted is empty for a thumbnail.
+	Omitted demux.OmittedTracks
 
 	isThumbnail bool
 	charge      ChargeFunc
@@ -141,6 +143,9 @@ func (f *File) visitFrames(chunks Chunks, readChunk ChunkReader, visit func(*dem
 		err := f.charge(demuxer.CountHeldBytes() + frame.CountHeldBytes())
 		if err != nil {
 			return err
+		}
+		if isCarried, _ := CheckFileFrame(&frame); !isCarried && !f.isThumbnail { // selector reports the error.
+			f.Omitted.AddFrame(&frame)
 		}
 		return selector.addFrame(frame)
 	}

@@ -15,7 +15,7 @@ type Formats [demux.FirstAudioTrack + 1]*demux.Format
 
 // CheckFileFrame reports whether a File carries frame. It fails if it cannot carry the main track.
 func CheckFileFrame(frame *demux.Frame) (isCarried bool, err error) {
-	return checkFrame(frame, frame.Format.IsDescribed(), "H.264, H.265, AAC with a channel layout, Opus, MP2 or MP3")
+	return checkFrame(frame, frame.Format.IsDescribed(), "H.264, H.265, AAC, Opus, MP2 or MP3")
 }
 
 // CheckFrame is CheckFileFrame for the fragments of a playlist.
@@ -26,7 +26,7 @@ func CheckFrame(frame *demux.Frame) (isCarried bool, err error) {
 }
 
 func checkFrame(frame *demux.Frame, isCodecCarried bool, expected string) (isCarried bool, err error) {
-	if !isCodecCarried && frame.IsMainTrack() {
+	if !isCodecCarried && frame.IsRefused() {
 		return false, protocol.Errorf(protocol.CodeBadRequest, "MP4 cannot carry this %s track, expected %s", frame.Format.Codec.Name, expected)
 	}
 	return isCodecCarried && frame.TrackIndex < len(Formats{}), nil

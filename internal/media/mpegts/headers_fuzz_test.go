@@ -34,15 +34,17 @@ func FuzzSPS(f *testing.F) {
 			}
 		}
 		const maxMacroblocks, withdrawnProfile = 2000, 144
-		if sps, err := avc.ParseSPSNALUnit(unit, false); err == nil && sps.ParameterID < 32 && sps.Profile != withdrawnProfile && max(sps.PicWidthInMbsMinus1, sps.PicHeightInMapUnitsMinus1) < maxMacroblocks {
-			vui := cmp.Or(sps.VUI, new(avc.VUIParameters))
-			requireFields(H264, sps.Width, sps.Height, vui.SampleAspectRatioWidth, vui.SampleAspectRatioHeight)
+		h264, err := avc.ParseSPSNALUnit(unit, false)
+		if err == nil && h264.ParameterID < 32 && h264.Profile != withdrawnProfile && max(h264.PicWidthInMbsMinus1, h264.PicHeightInMapUnitsMinus1) < maxMacroblocks {
+			vui := cmp.Or(h264.VUI, new(avc.VUIParameters))
+			requireFields(H264, h264.Width, h264.Height, vui.SampleAspectRatioWidth, vui.SampleAspectRatioHeight)
 		}
 		// mp4ff truncates some values that are out of range.
 		_, isValid := ParseSPS(H265, unit)
-		if sps, err := hevc.ParseSPSNALUnit(unit); err == nil && isValid && sps.NuhLayerID == 0 && sps.Log2MaxPicOrderCntLsbMinus4 <= 12 {
-			vui := cmp.Or(sps.VUI, new(hevc.VUIParameters))
-			if width, height := sps.ImageSize(); width-1 < sps.PicWidthInLumaSamples && height-1 < sps.PicHeightInLumaSamples {
+		h265, err := hevc.ParseSPSNALUnit(unit)
+		if err == nil && isValid && h265.NuhLayerID == 0 && h265.Log2MaxPicOrderCntLsbMinus4 <= 12 {
+			vui := cmp.Or(h265.VUI, new(hevc.VUIParameters))
+			if width, height := h265.ImageSize(); width-1 < h265.PicWidthInLumaSamples && height-1 < h265.PicHeightInLumaSamples {
 				requireFields(H265, uint(width), uint(height), vui.SampleAspectRatioWidth, vui.SampleAspectRatioHeight)
 			}
 		}

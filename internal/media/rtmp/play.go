@@ -57,7 +57,8 @@ func (c *connection) playStream(ctx context.Context, subscription *feed.Subscrip
 }
 
 func (c *connection) sendFrames(ctx context.Context, subscription *feed.Subscription) error {
-	output, pingTimer := newSender(c.socket.conn), time.NewTimer(pingInterval)
+	output := newSender(c.socket.conn, func(text string) { c.sendStatus(newStatus("warning", "NetStream.Play.OmittedTracks", text)) })
+	pingTimer := time.NewTimer(pingInterval)
 	defer pingTimer.Stop()
 	for !c.socket.hasWriteFailed {
 		pingTimer.Reset(pingInterval)

@@ -27,9 +27,14 @@ type sender struct {
 	hasMetadata    bool
 	// firstFrames wait for onMetaData.
 	firstFrames []*demux.Frame
+	// onOmission gets a text that names all omitted tracks, whenever there is a further one. It is called with an empty buffer.
+	onOmission func(text string)
+	omitted    demux.OmittedTracks
 }
 
-func newSender(conn net.Conn) *sender { return &sender{conn: conn, writer: newChunkWriter(conn)} }
+func newSender(conn net.Conn, onOmission func(text string)) *sender {
+	return &sender{conn: conn, writer: newChunkWriter(conn), onOmission: onOmission}
+}
 
 // WriteFrames copies no frame beyond a buffer of a fixed size.
 func (s *sender) WriteFrames(frames []*demux.Frame) error {
@@ -48,12 +53,18 @@ func (s *sender) WriteFrames(frames []*demux.Frame) error {
 		}
 	}
 	var err error
+	hasNewOmission := false
 	for _, frame := range frames {
 		if err == nil {
 			err = s.muxer.WriteFrame(frame, s.writer.writeMessage)
 		}
+		hasNewOmission = (!flv.IsCarried(frame) && s.omitted.AddFrame(frame)) || hasNewOmission
 	}
-	return cmp.Or(s.flushBuffer(), err) // The buffer may hold the end of a chunk, which the report of err must follow.
+	err = cmp.Or(s.flushBuffer(), err) // The buffer may hold the end of a chunk, which a report must follow.
+	if hasNewOmission && err == nil {
+		s.onOmission("RTMP omits these tracks, which SRT carries: " + s.omitted.String())
+	}
+	return err
 }
 
 func (s *sender) flushBuffer() error { return s.writer.buffer.Flush() }
@@ -70,7 +81,7 @@ func (s *sender) describeTracks(frames []*demux.Frame) (metadata amf0.ECMAArray,
 		if index < 0 && codec.IsMPEGAudio() && len(frames) < maxHeldFrames {
 			return nil, false
 		}
-		if flv.GetCodecID(codec) != 0 && (index < 0 || flv.IsCarried(frames[index])) {
+		if flv.GetCodecID(codec) != 0 && (index < 0 || codec.IsVideo || flv.IsCarried(frames[index])) {
 			metadata = append(metadata, amf0.ObjectEntry{Key: key, Value: float64(flv.GetCodecID(codec))})
 		}
 	}

@@ -27,9 +27,9 @@ func (c *bufferConn) Write(data []byte) (int, error)   { return c.buffer.Write(d
 func (c *bufferConn) SetWriteDeadline(time.Time) error { return nil }
 
 // sendChunks passes each frame of chunks to a sender by itself, and returns the messages as an FLV file.
-func sendChunks(t *testing.T, chunks []protocol.Chunk) (file []byte, declaresAudio bool) {
+func sendChunks(t *testing.T, chunks []protocol.Chunk) (file []byte, declaresAudio bool, omission string) {
 	conn := new(bufferConn)
-	output := newSender(conn)
+	output := newSender(conn, func(text string) { omission += text })
 	for _, frame := range mediatest.Demultiplex(t, chunks...) {
 		require.NoError(t, output.WriteFrames([]*demux.Frame{&frame}))
 	}
@@ -44,7 +44,7 @@ func sendChunks(t *testing.T, chunks []protocol.Chunk) (file []byte, declaresAud
 		file = append(file, tag.Body...)
 		file = binary.BigEndian.AppendUint32(file, uint32(len(file)-start))
 	}
-	return file, declaresAudio
+	return file, declaresAudio, omission
 }
 
 func TestSenderCarriesAndDeclaresOnlyDecodableAudio(t *testing.T) {
@@ -59,9 +59,10 @@ func TestSenderCarriesAndDeclaresOnlyDecodableAudio(t *testing.T) {
 			t.Parallel()
 			arguments := "-f lavfi -i testsrc2=size=64x36:rate=25 -f lavfi -i sine -t 2 -c:v libx264 -preset ultrafast " + options + " -f mpegts -"
 			input := mediatest.RunReference(t, strings.Fields(arguments)...)
-			file, declaresAudio := sendChunks(t, mediatest.SplitLog(t, input))
+			file, declaresAudio, omission := sendChunks(t, mediatest.SplitLog(t, input))
 			require.Equal(t, mediatest.HashDecodedFrames(t, input)[:trackCount], mediatest.HashDecodedFrames(t, file))
 			require.Equal(t, trackCount == 2, declaresAudio)
+			require.Equal(t, map[int]string{1: "RTMP omits these tracks, which SRT carries: audio 1 (MP2)"}[trackCount], omission)
 		})
 	}
 }
@@ -75,7 +76,7 @@ func TestSenderCopiesNoFrameOfAnOddStream(t *testing.T) {
 	for shape := range mediatest.OddShapes {
 		frames := mediatest.ListOddFrames(shape)
 		allocatedBytes := mediatest.CountAllocatedBytes(func() {
-			output := newSender(new(discardConn))
+			output := newSender(new(discardConn), func(string) {})
 			for index := range frames {
 				require.NoError(t, output.WriteFrames(frames[index:index+1]), shape)
 			}

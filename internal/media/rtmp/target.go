@@ -35,8 +35,9 @@ type Target struct {
 	closed chan struct{}
 }
 
-// DialTarget publishes to rtmp(s)://HOST/APPLICATION/KEY. It calls onFailure once the connection has failed or is closed.
-func DialTarget(ctx context.Context, address *url.URL, onFailure func(error)) (*Target, error) {
+// DialTarget publishes to rtmp(s)://HOST/APPLICATION/KEY. It calls onFailure once the connection has failed or is closed,
+// and onOmission if it cannot carry a track.
+func DialTarget(ctx context.Context, address *url.URL, onFailure func(error), onOmission func(text string)) (*Target, error) {
 	dial := new(net.Dialer).DialContext
 	if address.Scheme == "rtmps" {
 		dial = new(tls.Dialer).DialContext
@@ -47,7 +48,7 @@ func DialTarget(ctx context.Context, address *url.URL, onFailure func(error)) (*
 	}
 	counter := bytecounter.NewReadWriter(conn)
 	application, streamKey := splitStreamKey(address)
-	t := &Target{sender: newSender(conn), reader: newChunkReader(counter), controlWriter: message.NewWriter(counter, counter.Writer, false), streamKey: streamKey, closed: make(chan struct{})}
+	t := &Target{sender: newSender(conn, onOmission), reader: newChunkReader(counter), controlWriter: message.NewWriter(counter, counter.Writer, false), streamKey: streamKey, closed: make(chan struct{})}
 	t.metadataPrefix = []any{"@setDataFrame"}
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	_, _, err = handshake.DoClient(counter, false, false)
