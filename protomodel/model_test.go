@@ -33,6 +33,9 @@ func TestScenarios(t *testing.T) {
 		{specification: "B5-same-epoch:noConfirm,caughtUpPeers,l6InCatchUp", prefixFile: "cold_start_prefix.txt", expectedViolation: duplicateEpoch},
 		{specification: "C:tokenlessHello", expectedViolation: "an abandoned Hello took the stream from the live connection"},
 
+		{specification: "C-preemption"},
+		{specification: "C-preemption:noL8Claim", expectedViolation: "a replaced session was resumed"},
+		{specification: "C-preemption:noL8SameAttempt", expectedViolation: "an abandoned Hello took the stream from the live connection"},
 		{specification: "C-seal"},
 		{specification: "C-seal-deep", prefixFile: "two_unchosen_records_prefix.txt"},
 		{specification: "C-seal-deep:raiseFirstTokenEpoch", prefixFile: "two_unchosen_records_prefix.txt", expectedViolation: "a replaced session was resumed"},

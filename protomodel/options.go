@@ -118,6 +118,8 @@ var (
 	noAttemptInRecord    = defineOption("noAttemptInRecord")
 	singleRefusalIsFinal = defineOption("singleRefusalIsFinal")
 	raiseFirstTokenEpoch = defineOption("raiseFirstTokenEpoch")
+	noL8Claim            = defineOption("noL8Claim")
+	noL8SameAttempt      = defineOption("noL8SameAttempt")
 	expirePendingLoss    = defineOption("expirePendingLoss")
 
 	// Additional invariants, and one fault outside the fault model.

@@ -50,9 +50,10 @@ var acceptorScenarios = map[string]acceptorConfig{
 }
 
 var sessionScenarios = map[string]sessionConfig{
-	"C":           {HelloCount: 4, MaxEpoch: 4},
-	"C-seal":      {HelloCount: 3, MaxEpoch: 4, HasSeal: true},
-	"C-seal-deep": {HelloCount: 4, MaxEpoch: 5, HasSeal: true},
+	"C":            {HelloCount: 4, MaxEpoch: 4},
+	"C-seal":       {HelloCount: 3, MaxEpoch: 4, HasSeal: true},
+	"C-preemption": {HelloCount: 3, MaxEpoch: 4, HasPreemption: true},
+	"C-seal-deep":  {HelloCount: 4, MaxEpoch: 5, HasSeal: true},
 }
 
 // runScenario searches the model that specification names, as SCENARIO[:OPTION,OPTION...].

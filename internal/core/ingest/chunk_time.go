@@ -18,6 +18,8 @@ type chunkTimes struct {
 	previous record.ChunkTime
 	// first is the stored time of the epoch's first chunk.
 	first int64
+	// datedEnd is the end of the chunks that a preempted epoch has dated. They keep their times.
+	datedEnd protocol.Offset
 }
 
 // computeChunkTime implements T1 for a chunk that was received at about receivedAt, and at latest at the latest.
@@ -40,17 +42,21 @@ func (o *Owner) startTimes(next *record.Record, end protocol.Offset) {
 	if last.Time == 0 {
 		last = inheritAnchors(next, end, o.service.getUnixMilliseconds())
 	}
-	o.times = chunkTimes{previous: last}
-	o.receipts.helloOffset = max(o.hello.AckedOffset, next.SessionStart)
+	o.times = chunkTimes{previous: last, datedEnd: o.times.datedEnd}
+	if !o.chosen.Exists() {
+		o.receipts.helloOffset = max(o.hello.AckedOffset, next.SessionStart)
+	}
 }
 
 // assignTime returns the time to store for the log's next chunk. header has the
 // encoder's write clock, and as its Time the latest at which it can have been received.
 func (o *Owner) assignTime(header protocol.ChunkHeader) int64 {
 	t, latest := &o.times, header.Time
-	backlog := o.receipts.estimateBacklog(header, o.service.env.Now())
-	header.Time = computeChunkTime(t.previous, header, latest-backlog, latest)
-	o.receipts.limitBacklog(latest - header.Time)
+	if header.Offset >= t.datedEnd {
+		backlog := o.receipts.estimateBacklog(header, o.service.env.Now())
+		header.Time = computeChunkTime(t.previous, header, latest-backlog, latest)
+		o.receipts.limitBacklog(latest - header.Time)
+	}
 	t.previous = record.GetChunkTime(header)
 	if header.Offset == o.resumeOffset {
 		t.first = header.Time

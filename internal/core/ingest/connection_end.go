@@ -98,6 +98,8 @@ func (o *Owner) recordConnection(next *record.Record, end protocol.Offset) {
 		reason = s.explainSilence(previous.Node)
 	} else if next.Session != o.hello.State.Session {
 		reason = protocol.CodeSessionReplaced
+	} else if o.chosen.Exists() { // The same connection continues after a preemption.
+		reason = protocol.CodeLeaseLost
 	}
 	o.connection.inputAt = s.getUnixMilliseconds()
 	next.EndConnection(reason, o.takeover.findLastAppendTime())

@@ -34,7 +34,7 @@ type endReply struct {
 	Reason protocol.Code `cbor:"1,keyasint,omitempty"`
 	// InputAt is as in connectionState.
 	InputAt int64 `cbor:"2,keyasint,omitempty"`
-	// WasFenced is set if the node closed the connection with protocol.CodeLeaseLost.
+	// WasFenced is set if another takeover has preempted the epoch.
 	WasFenced bool `cbor:"3,keyasint,omitempty"`
 }
 
@@ -49,16 +49,17 @@ func (s *Service) handleEndRequest(_ env.Sender, request *endRequest, respond fu
 	respond(&reply)
 }
 
-// rememberEnd keeps the answer to an endRequest, if the owner closes with cause before it has sealed.
-func (o *Owner) rememberEnd(cause error) {
+// rememberEnd keeps the answer to an endRequest, if the epoch ends with code before its owner has sealed.
+func (o *Owner) rememberEnd(code protocol.Code) {
 	if o.chosen.Open == nil {
 		return
 	}
 	s, key, reason := o.service, endRequest{o.hello.Stream, o.epoch}, o.findEndReason()
-	if protocol.GetCode(cause) == protocol.CodeNoQuorum {
+	if code == protocol.CodeNoQuorum {
 		reason = cmp.Or(reason, protocol.CodeNoQuorum)
 	}
-	s.unrecordedEnds[key] = endReply{reason, o.connection.inputAt, protocol.GetCode(cause) == protocol.CodeLeaseLost}
+	atPreemption := s.unrecordedEnds[key]
+	s.unrecordedEnds[key] = endReply{cmp.Or(atPreemption.Reason, reason), o.connection.inputAt, atPreemption.WasFenced || code == protocol.CodeLeaseLost}
 	s.env.AfterFunc(endRetention, func() { delete(s.unrecordedEnds, key) })
 }
 

@@ -7,6 +7,7 @@ var (
 	refusals         = env.Metric{Name: "baton_no_quorum_refusals_total", Help: "Encoder connections refused or closed for lack of quorum."}
 	dataLossRefusals = env.Metric{Name: "baton_data_loss_refusals_total", Help: "Encoders refused, and segments sealed, because committed bytes were missing."}
 	takeoverRetries  = env.Metric{Name: "baton_takeover_retries_total", Help: "Takeovers repeated with a higher epoch."}
+	regainedLeases   = env.Metric{Name: "baton_preempted_owner_takeovers_total", Help: "Takeovers that an owner began on the same connection, after one that did not replace it."}
 	tailCopies       = env.Metric{Name: "baton_tail_copies_total", Help: "Takeovers that copied a tail to the new segment."}
 	redirects        = env.Metric{Name: "baton_redirects_total", Help: "New sessions sent to a less loaded node of the region."}
 	expiries         = env.Metric{Name: "baton_lease_expiries_total", Help: "Takeovers completed because a stream had no live owner."}
@@ -19,7 +20,7 @@ var (
 )
 
 func exportMetrics(metrics env.Metrics) {
-	for _, counter := range []*env.Metric{&takeovers, &refusals, &dataLossRefusals, &takeoverRetries, &tailCopies, &redirects, &expiries, &rolls, &twoCopySegments, &copiedBytes, &failedCopies} {
+	for _, counter := range []*env.Metric{&takeovers, &refusals, &dataLossRefusals, &takeoverRetries, &regainedLeases, &tailCopies, &redirects, &expiries, &rolls, &twoCopySegments, &copiedBytes, &failedCopies} {
 		metrics.Add(counter, 0)
 	}
 	for _, gauge := range []*env.Metric{&ownedStreams, &lateStreams, &maxBacklog} {

@@ -69,5 +69,5 @@ func (s *Service) CountCommits() uint64 { return s.commitCount }
 
 // IsWaiting implements standby.Publisher.
 func (o *Owner) IsWaiting() bool {
-	return o.state.isTakingOver() || o.state.isProposing() || o.writer != nil && o.getReceivedEnd() > o.acked
+	return o.state.isTakingOver() || o.state.isProposing() || o.state == ownerPreempted || o.writer != nil && o.getReceivedEnd() > o.acked
 }

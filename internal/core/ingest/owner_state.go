@@ -9,6 +9,7 @@ import "github.com/covey-live/baton/internal/core/lease/record"
 //	   |           `----------------------------------------'
 //	   `-> suspended or sealed, if the encoder is idle or has ended the stream
 //
+// Writing, proposing and suspending lead to preempted if another takeover interferes, and that to resuming.
 // Any state may close. The state of the encoder is separate: it may leave, or request the end, in any of them.
 type ownerState uint8
 
@@ -25,7 +26,9 @@ const (
 	ownerSuspending
 	// ownerSuspended has no segment, and waits for the next chunk of its encoder.
 	ownerSuspended
-	// ownerResuming is ownerTakingOver after a suspension.
+	// ownerPreempted has met a fence or a higher promise, and waits for the record that follows. It has no writer.
+	ownerPreempted
+	// ownerResuming is ownerTakingOver after a suspension or a preemption.
 	ownerResuming
 	// ownerSealed has had its last record chosen, and closes in the same event.
 	ownerSealed
@@ -38,9 +41,9 @@ func (s ownerState) isTakingOver() bool { return s == ownerTakingOver || s == ow
 // isProposing reports a version in flight other than the first of an epoch.
 func (s ownerState) isProposing() bool { return s == ownerProposing || s == ownerSuspending }
 
-// isSuspended reports the states from the seal of an idle encoder's segment until the next segment is chosen.
+// isSuspended reports the states from the seal of an idle encoder's segment, or a preemption, until the next segment is chosen.
 func (s ownerState) isSuspended() bool {
-	return s == ownerSuspending || s == ownerSuspended || s == ownerResuming
+	return s == ownerSuspending || s == ownerSuspended || s == ownerPreempted || s == ownerResuming
 }
 
 // getStateAfter returns the state that follows s once the record of its takeover or version is chosen.

@@ -153,7 +153,9 @@ type probeResult struct {
 // probeRound collects the replies about the open segment of a record.
 type probeRound struct {
 	*Service
-	open *record.Descriptor
+	stream string
+	owner  topology.NodeID
+	open   *record.Descriptor
 	// needsOwner makes the round wait for the owner even if a replica reports it live.
 	needsOwner bool
 	done       func(probeResult)
@@ -162,6 +164,7 @@ type probeRound struct {
 	awaited                                  []topology.NodeID
 	isLive, isCopyingTail, hasUnknownReply   bool
 	isWriterClosed, isRetrying, isSuperseded bool
+	hasRemoteReply                           bool
 	// awaitedOwner is empty once the owner has answered or is overdue. Its renewals may be queued behind a large chunk.
 	awaitedOwner topology.NodeID
 	// silentOwner is empty once the probe of the owner has ended.
@@ -169,7 +172,7 @@ type probeRound struct {
 }
 
 func (s *Service) probeOwner(stream string, latest record.Record, needsOwner bool, refusedClaim *lease.Claim, done func(probeResult)) {
-	round := &probeRound{Service: s, open: latest.Open, needsOwner: needsOwner, silentOwner: latest.Owner, done: done}
+	round := &probeRound{Service: s, stream: stream, owner: latest.Owner, open: latest.Open, needsOwner: needsOwner, silentOwner: latest.Owner, done: done}
 	for _, replica := range latest.Open.Replicas {
 		if !s.env.Topology.Map().IsLost(replica.Node) {
 			round.awaited = append(round.awaited, replica.Node)
@@ -233,7 +236,9 @@ func (p *probeRound) evaluateReplies(chosen *record.Record) {
 	if !isDecided || p.done == nil {
 		return
 	}
-	isBlocked := !p.isLive && !p.isSuperseded && !isAbandoned
+	// Without another node's reply, this node's own link may be the cause.
+	hasEvidence := p.hasRemoteReply || !p.peers.GetStatus(p.owner).IsReachable && p.checkLeaseQuorum(p.stream) == nil
+	isBlocked := !p.isLive && !p.isSuperseded && !isAbandoned && hasEvidence
 	if isBlocked {
 		p.recordAwaitedNodes(p.awaited)
 	}
@@ -247,6 +252,7 @@ func (p *probeRound) evaluateReplies(chosen *record.Record) {
 
 func (p *probeRound) countReply(from env.Sender, reply *probeReply) {
 	p.isLive = p.isLive || reply.IsLive || reply.Chosen != nil
+	p.hasRemoteReply = p.hasRemoteReply || from.Node != p.env.Self
 	p.isCopyingTail = p.isCopyingTail || reply.IsCopyingTail
 	p.isWriterClosed = p.isWriterClosed || reply.IsWriterClosed
 	p.isSuperseded = p.isSuperseded || reply.IsSuperseded && p.needsOwner

@@ -103,7 +103,7 @@ func (r *resolution) recheckTail(snapshot lease.Snapshot) {
 		r.done(snapshot.Record, nil)
 		return
 	}
-	recovery, deadline := segment.StartRecovery(r.env, r.stream, open, 0), r.env.Now()+quorumTimeout
+	recovery, deadline := segment.StartRecovery(r.env, r.stream, open, segment.FenceSender{}), r.env.Now()+quorumTimeout
 	var pollReplies func()
 	pollReplies = func() {
 		switch {

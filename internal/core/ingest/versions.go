@@ -181,7 +181,7 @@ func (o *Owner) proposeVersion(next record.Record) {
 			s.writers.ReleaseSegment(o.hello.Stream, previous, chosen.SealedEnd)
 		}
 		switch {
-		case o.state == ownerClosed:
+		case !o.state.isProposing() || o.epoch != next.Revision.Epoch: // It has closed, or was preempted.
 		case vote.Outcome == lease.Granted:
 			o.applyChosenRecord(chosen)
 			if o.encoder != nil && chosen.Open != nil && chosen.Open != previous {

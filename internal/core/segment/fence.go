@@ -19,6 +19,7 @@ const (
 
 func (r *Replica) handleFence(_ env.Sender, request *Fence, respond func(*FenceReply)) {
 	r.raiseFence(request.Key) // S3: seen or not
+	r.recordFencingAttempt(request)
 	segment, found := r.segments.Get(request.Key)
 	switch {
 	case r.IsReleased(request.Key):
@@ -90,7 +91,7 @@ type prefixScan struct {
 // cannot say what it holds, there is no reply: unknown is never absent.
 func (r *Replica) reportStoredPrefix(request *Fence, respond func(*FenceReply)) {
 	key := *request
-	key.SenderEnd = 0 // It differs among the nodes that ask, and such a reply has no chunks.
+	key.SenderEnd, key.Session, key.Attempt = 0, 0, 0 // They differ among the nodes that ask, and such a reply has no chunks.
 	if scan, found := r.prefixScans[key]; found && scan.reply != nil {
 		respond(scan.reply)
 		return

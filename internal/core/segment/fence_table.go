@@ -7,7 +7,7 @@ import (
 	"github.com/covey-live/baton/internal/core/lease/record"
 )
 
-// fencesPerGeneration bounds the table to about 15 MB. It exceeds the 40,000 streams of a cluster, so
+// fencesPerGeneration bounds the table to about 18 MB. It exceeds the 40,000 streams of a cluster, so
 // a generation lasts far longer than the heartbeat that announces it.
 const fencesPerGeneration = 1 << 16
 
@@ -26,6 +26,9 @@ type streamFence struct {
 	fencedThrough record.SegmentID
 	// releasedThrough is the highest segment that a chosen record is known to have closed.
 	releasedThrough record.SegmentID
+	// attempt is the highest Fence.Attempt of session, which is that of the latest fence that had one.
+	session record.SessionID
+	attempt uint32
 }
 
 func (t *fenceTable) getFence(stream string) streamFence {
@@ -41,6 +44,22 @@ func (t *fenceTable) setFence(stream string, fence streamFence) {
 	}
 	// The name may be a substring of a request line with a token. An assignment also replaces the key.
 	t.current[strings.Clone(stream)] = fence
+}
+
+func (r *Replica) recordFencingAttempt(request *Fence) {
+	if stream := request.Key.Stream; request.Attempt > r.GetFencingAttempt(stream, request.Session) {
+		fence := r.fences.getFence(stream)
+		fence.session, fence.attempt = request.Session, request.Attempt
+		r.fences.setFence(stream, fence)
+	}
+}
+
+// GetFencingAttempt returns the highest attempt of session that is known to have fenced stream, or 0.
+func (r *Replica) GetFencingAttempt(stream string, session record.SessionID) uint32 {
+	if fence := r.fences.getFence(stream); fence.session == session {
+		return fence.attempt
+	}
+	return 0
 }
 
 // GetFenceGeneration returns the generation that new segments must name.

@@ -30,7 +30,7 @@ func TestIgnoredReplicaIsNoCopyOfALongerLateReply(t *testing.T) {
 		node.Run(func() { recovery.Await(func(recovered Recovered, _ error) { result = recovered }) })
 		s.RunFor(100 * time.Millisecond)
 	}
-	node.Run(func() { recovery = StartRecovery(node.Env, testStream, s.descriptor, 0) })
+	node.Run(func() { recovery = StartRecovery(node.Env, testStream, s.descriptor, FenceSender{}) })
 	awaitResult()
 	require.EqualValues(t, 100, result.End)
 	s.Network.Heal()

@@ -74,7 +74,7 @@ func (s *testSegment) recoverWithout(excluded ...topology.NodeID) (result *Recov
 	}
 	var recovery *Recovery
 	s.GetNode("d/1").Run(func() {
-		recovery = StartRecovery(s.GetNode("d/1").Env, testStream, s.descriptor, 0)
+		recovery = StartRecovery(s.GetNode("d/1").Env, testStream, s.descriptor, FenceSender{})
 		readRecoveredLog(recovery, func(recovered Recovered, recoveryError error) { result, err = &recovered, recoveryError })
 	})
 	s.RunFor(300 * time.Millisecond)

@@ -37,7 +37,7 @@ func TestTailIsRebuiltOnlyFromTheSamePayloads(t *testing.T) {
 			var recovery *Recovery
 			var page []protocol.Chunk
 			node.Run(func() {
-				recovery = StartRecovery(node.Env, testStream, s.descriptor, 0)
+				recovery = StartRecovery(node.Env, testStream, s.descriptor, FenceSender{})
 				recovery.Await(func(recovered Recovered, _ error) {
 					recovery.ReadTail(recovered.Cut, func(chunks []protocol.Chunk, _ error) { page, pageCount = chunks, pageCount+1 })
 					for count := range test.resent {

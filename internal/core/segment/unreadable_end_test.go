@@ -41,7 +41,7 @@ func TestUnreadableEndsNeverDecideARecovery(t *testing.T) {
 			node := s.GetNode("d/1")
 			var result *Recovered
 			node.Run(func() {
-				StartRecovery(node.Env, testStream, s.descriptor, 0).Await(func(recovered Recovered, _ error) { result = &recovered })
+				StartRecovery(node.Env, testStream, s.descriptor, FenceSender{}).Await(func(recovered Recovered, _ error) { result = &recovered })
 			})
 			hasResult := func() bool { return result != nil }
 			require.Equal(t, unreadableCount == 1 && release == topology.Release5, s.RunUntil(10*time.Second, hasResult))

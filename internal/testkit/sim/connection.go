@@ -222,6 +222,8 @@ type serverSide struct {
 	acked      protocol.Offset
 	epoch      protocol.Epoch
 	isClosed   bool
+	// isDirect is set for an encoder whose node sends another Hello after lease_lost, and keeps the connection.
+	isDirect bool
 }
 
 func (s *serverSide) handleTokenRequest() {
@@ -235,7 +237,8 @@ func (s *serverSide) handleTokenRequest() {
 func (s *serverSide) handleHello(hello ingest.Hello) {
 	s.traceFrame("Hello", hello.AckedOffset)
 	s.hello, s.acked = s.connection.encoder.stream.ObserveHello(s.claim), hello.AckedOffset
-	if hello.Attributes.ReconnectWindow > 0 {
+	s.isDirect = hello.Attributes.ReconnectWindow > 0
+	if s.isDirect {
 		s.connection.engine.Ingest.DirectInputs.AddSession(s.claim.Session, s.connection.encoder.answerInputProbe)
 	}
 	if c := s.connection; hello.IsLiveFirst {
@@ -296,6 +299,9 @@ func (s *serverSide) Close(err error) {
 		s.hello.CheckEnd(s.acked) // Ended carries this offset.
 	} else if !s.connection.hasGap || protocol.GetCode(err) != protocol.CodeOffsetGap {
 		s.hello.CheckRefusal(err)
+	}
+	if protocol.GetCode(err) == protocol.CodeLeaseLost && !s.isDirect {
+		s.hello.CheckLeaseLoss()
 	}
 	s.connection.sendReply(func() { s.connection.handleClose(err) })
 }

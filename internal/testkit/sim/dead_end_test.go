@@ -2,7 +2,7 @@ package sim_test
 
 import "testing"
 
-func TestOwnerWhoseSealIsRejectedClosesItsConnection(t *testing.T) {
+func TestOwnerWhoseSealIsRejectedEndsTheStreamInALaterEpoch(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		append a => acked=100
@@ -10,12 +10,11 @@ func TestOwnerWhoseSealIsRejectedClosesItsConnection(t *testing.T) {
 		connect d wait=15ms => pending
 		crash d
 		heal
-		finish a => lease_lost
-		connect a => ended
+		finish a => ended
 	`)
 }
 
-func TestOwnerWhoseRollIsRejectedClosesItsConnection(t *testing.T) {
+func TestOwnerWhoseRollIsRejectedKeepsItsConnection(t *testing.T) {
 	runScript(t, 5, `
 		connect a => resumed=0
 		drop Fence
@@ -23,8 +22,8 @@ func TestOwnerWhoseRollIsRejectedClosesItsConnection(t *testing.T) {
 		restart d
 		heal
 		fill-disk b c
-		append a => lease_lost
-		connect a => resumed=100
+		append a => acked=100
+		counter baton_preempted_owner_takeovers_total => positive
 	`)
 }
 

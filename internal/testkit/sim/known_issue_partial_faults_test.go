@@ -51,27 +51,3 @@ func TestKnownIssueNodeWithoutDataConnectionsRefusesAHello(t *testing.T) {
 		connect a => no_quorum
 	`)
 }
-
-func TestKnownIssueRefusedHelloTakesNoLeaseLater(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1652", `the result is "lease_lost", expected "acked=300"`)
-	state := startScriptState(3)
-	state.runLines(t, `
-		connect c => resumed=0
-		append c => acked=100
-		run 1s
-		drop from=a to=c
-		drop from=c to=a
-		run 2s
-		connect a encoder=second => resumed=100
-		append a => acked=200
-	`)
-	state.encoders[""].attempt += 2 // Two Hellos of the replaced session were lost.
-	state.runLines(t, `
-		connect c wait=5s => session_replaced
-		heal
-		run 20s
-		crash b
-		run 5s
-		append a wait=5s => acked=300
-	`)
-}

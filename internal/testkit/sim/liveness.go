@@ -219,6 +219,9 @@ func (s *simulation) checkNormalOperation() {
 		}
 	}
 	s.awaitNewChunks()
+	if s.DrawBool(0.25) {
+		s.checkPreemption()
+	}
 	s.endStreams()
 	for _, stream := range s.streams {
 		s.auditStream(stream)

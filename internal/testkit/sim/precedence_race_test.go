@@ -67,6 +67,7 @@ func TestConcurrentKeyResetsSucceedWithOneSiteDown(t *testing.T) {
 		}
 		state.continueScript("crash e\nrun 3s\nissue-key a => key=1\nconnect b => resumed=0\nappend b => acked=100")
 		var results []error
+		state.stream.ObserveKeyReset()
 		for _, node := range []*world.Node{state.Nodes[0], state.Nodes[2]} {
 			node.Run(func() {
 				state.GetEngine(node).Ingest.ResetKey(state.stream.Name, state.stream.ListKeyGenerations()[0], func(_ uint64, err error) { results = append(results, err) })

@@ -131,7 +131,7 @@ func TestKeyResetIsReportedToTheConnectedPublisher(t *testing.T) {
 	`)
 	runScript(t, 3, streamWithKey+`
 		drop readRequest from=a
-		reset-key b => key=2
+		connect b key=1 => resumed=100
 		append a wait=400ms => lease_lost # An encoder that may be able to resume waits for no quorum.
 	`)
 }

@@ -139,6 +139,16 @@ var leaseMutants = []Mutant{
 		Replacement: "false",
 	},
 	{
+		Name: "L8 read the record first", File: "core/ingest/preemption.go", Test: "testkit/sim.TestRefusedHelloTakesNoLeaseLater",
+		Original:    "case isRefused || o.hasLaterAttempt():",
+		Replacement: "case true:",
+	},
+	{
+		Name: "L8 yield to a later attempt", File: "core/ingest/preemption.go", Test: "testkit/sim.TestPreemptedOwnerDoesNotDelayALaterAttempt",
+		Original:    "o.hello.State.Session) > o.hello.Attempt",
+		Replacement: "o.hello.State.Session) > o.hello.Attempt+1",
+	},
+	{
 		Name: "L7 decline a reconnect", File: "core/lease/acceptor.go", Test: "testkit/sim.TestDistantRequestDisplacesAReconnectingPublisher",
 		Original:    "s.yieldsToPrecedence(request, current)",
 		Replacement: "false",

@@ -42,10 +42,12 @@ type Hello struct {
 	wasRefused bool
 	// wasKeyReset is set if a reset of the claim's key had succeeded by then.
 	wasKeyReset bool
+	resumeEpoch protocol.Epoch
 }
 
 // ObserveHello must be called when a node receives a Hello.
 func (s *Stream) ObserveHello(claim Claim) *Hello {
+	s.claims = append(s.claims, claim)
 	return &Hello{stream: s, claim: claim, committedEnd: s.committedEnd, endedEpoch: s.endedEpoch, wasRefused: slices.Contains(s.refusedSessions, claim.Session),
 		wasKeyReset: claim.KeyGeneration != 0 && claim.KeyGeneration < s.keys.confirmedGeneration}
 }
@@ -77,14 +79,14 @@ func (h *Hello) CheckResume(epoch protocol.Epoch, offset protocol.Offset) {
 			s.checkResumeOrder(resumed, other)
 		}
 	}
-	s.resumptions = append(s.resumptions, resumed)
+	s.resumptions, h.resumeEpoch = append(s.resumptions, resumed), epoch
 	s.checkLiveFences()
 	for _, chunk := range s.committed {
 		s.checkBoundary(resumed, chunk)
 	}
 }
 
-// CheckNewEpoch checks that an owner which ends a suspension has acked every chunk of the earlier epochs.
+// CheckNewEpoch checks that an owner which takes another epoch has acked every chunk of the earlier epochs.
 func (h *Hello) CheckNewEpoch(epoch protocol.Epoch, acked protocol.Offset) {
 	s, started := h.stream, resumption{Claim: h.claim, epoch: epoch, offset: acked}
 	s.suspensionEnds = append(s.suspensionEnds, started)

@@ -38,6 +38,8 @@ type Stream struct {
 	discarded  []protocol.Chunk
 	remainders map[protocol.Epoch][]protocol.Chunk
 
+	// claims has that of each Hello that a node has received.
+	claims                      []Claim
 	resumptions, suspensionEnds []resumption
 	// refusedSessions were told session_replaced or stream_ended.
 	refusedSessions []record.SessionID
