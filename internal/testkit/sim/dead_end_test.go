@@ -10,7 +10,7 @@ func TestOwnerWhoseSealIsRejectedEndsTheStreamInALaterEpoch(t *testing.T) {
 		connect d wait=15ms => pending
 		crash d
 		heal
-		finish a => ended
+		finish a => ended preempted
 	`)
 }
 
@@ -22,8 +22,7 @@ func TestOwnerWhoseRollIsRejectedKeepsItsConnection(t *testing.T) {
 		restart d
 		heal
 		fill-disk b c
-		append a => acked=100
-		counter baton_preempted_owner_takeovers_total => positive
+		append a => acked=100 preempted
 	`)
 }
 

@@ -31,3 +31,13 @@ func (c *Cluster) startFailingTakeover(node *world.Node, stream *oracle.Stream, 
 		}
 	})
 }
+
+// describeNewPreemptions lets a script notice a disturbed owner, which its encoder does not (L8).
+func (s *scriptState) describeNewPreemptions() string {
+	previousCount := s.preemptionCount
+	s.preemptionCount = s.ListCounters()["baton_preempted_owner_takeovers_total"]
+	if s.preemptionCount == previousCount {
+		return ""
+	}
+	return " preempted"
+}

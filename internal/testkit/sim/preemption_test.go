@@ -32,8 +32,7 @@ func TestRefusedHelloTakesNoLeaseLater(t *testing.T) {
 		run 20s
 		crash b
 		run 5s
-		append a => acked=300
-		counter baton_preempted_owner_takeovers_total => positive`)
+		append a => acked=300 preempted`)
 }
 
 func TestPreemptedOwnerKeepsTheTimesOfItsUncommittedChunks(t *testing.T) {
@@ -44,7 +43,7 @@ func TestPreemptedOwnerKeepsTheTimesOfItsUncommittedChunks(t *testing.T) {
 	c.encoder.produceChunk(100)
 	c.encoder.chunks[1].Timestamp = 0
 	arrivedAt := c.engine.Ingest.GetTime().UnixMilli()
-	state.continueScript("append a => acked=300")
+	state.continueScript("append a => acked=300 preempted")
 	require.Greater(t, c.engine.Ingest.GetTime().UnixMilli(), arrivedAt+100)
 	open := state.stream.GetRecord().Open
 	require.Equal(t, arrivedAt, c.node.Disk.ListChunks(record.SegmentKey{Stream: "s", ID: open.ID})[0].Time)
@@ -62,8 +61,7 @@ func TestRefusedRequestThatHasFencedCostsNoConnection(t *testing.T) {
 			drop firstByteRequest
 			`+command+` b epoch=read => conflict
 			heal
-			append a => acked=200
-			counter baton_preempted_owner_takeovers_total => positive`)
+			append a => acked=200 preempted`)
 	}
 }
 
@@ -74,7 +72,7 @@ func TestOwnerContinuesAfterTheSealOfAReader(t *testing.T) {
 		read e wait=3s => [0, 100)
 		record => sealed=100
 		resume a
-		append a => acked=200
+		append a => acked=200 preempted
 		run 5s
 		connections => a:node_lost a:`)
 }
@@ -96,7 +94,7 @@ func TestPreemptedOwnerYieldsToANewSession(t *testing.T) {
 		connect d encoder=second wait=200ms => pending
 		append a wait=700ms => pending
 		heal
-		await d wait=50ms => resumed=100
+		await d wait=50ms => resumed=100 preempted
 		await a => session_replaced`)
 }
 

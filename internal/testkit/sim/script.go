@@ -110,6 +110,8 @@ type scriptState struct {
 	requestResult *string
 	// conditionEpoch is the result of the latest command "epoch".
 	conditionEpoch protocol.Epoch
+	// preemptionCount is the number of preemptions that results have reported.
+	preemptionCount int
 }
 
 // scriptStep is one parsed command.

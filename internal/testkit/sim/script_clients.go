@@ -66,12 +66,14 @@ func (s *scriptStep) awaitReply(c *connection) string {
 	switch {
 	case !isAnswered:
 		return resultPending
-	case c.err != nil || c.isEnded:
-		return formatResult("ended", c.err)
+	case c.err != nil:
+		return formatResult("", c.err)
+	case c.isEnded:
+		return "ended" + s.describeNewPreemptions()
 	case c.acked > c.resumeOffset:
-		return fmt.Sprintf("acked=%d", c.acked)
+		return fmt.Sprintf("acked=%d%s", c.acked, s.describeNewPreemptions())
 	default:
-		return fmt.Sprintf("resumed=%d", c.resumeOffset)
+		return fmt.Sprintf("resumed=%d%s", c.resumeOffset, s.describeNewPreemptions())
 	}
 }
 
