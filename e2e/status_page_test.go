@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -101,12 +102,6 @@ func TestBrowserStatusPagePlayerFollowsTheStreamState(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	var disconnect func()
-	newCommandAction := func(command string) func() (string, error) {
-		return func() (string, error) {
-			cluster.startClient(cluster.Nodes, command, "news").requireSuccess()
-			return "", nil
-		}
-	}
 	cluster.runStatusScenario("followStreamState", browserActions{
 		"publish": func() (string, error) {
 			disconnect = cluster.startFrames(encodeFrameChunks(t, "-t 90"), 11*time.Second)
@@ -118,8 +113,8 @@ func TestBrowserStatusPagePlayerFollowsTheStreamState(t *testing.T) {
 			return "", nil
 		},
 		"disconnect": func() (string, error) { disconnect(); return "", nil },
-		"end":        newCommandAction("end"),
-		"delete":     newCommandAction("delete"),
+		"end":        cluster.newCommandAction("end", "news"),
+		"delete":     cluster.newCommandAction("delete", "news"),
 	})
 }
 
@@ -202,6 +197,57 @@ func TestBrowserStatusPageReportsATrimmedReplay(t *testing.T) {
 	require.NoError(t, cluster.publishFrames(t.Context(), cluster.Nodes, "news", encodeFrameChunks(t, "-t 30 -s 160x90"), time.Hour))
 	cluster.waitForStream(cluster.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.StartOffset > 0 })
 	cluster.runStatusScenario("replayTrimmedStream", nil)
+}
+
+func TestBrowserStatusPageSaysWhatRemainsOfAReplay(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	disconnect := cluster.startFrames(encodeFrameChunks(t, "-t 150 -s 160x90"), 15*time.Second)
+	waitUntil(t, "the playlist has five segments", func() bool { return cluster.countListedSegments() >= 5 })
+	disconnect()
+	cluster.waitForStream(cluster.Nodes[4], "news", func(status protocol.StreamStatus) bool { return status.State == protocol.StreamDisconnected })
+	cluster.runStatusScenario("trimPastAReplay", browserActions{"end": cluster.newCommandAction("end", "news")})
+}
+
+func (c testCluster) newCommandAction(arguments ...string) func() (string, error) {
+	return func() (string, error) {
+		c.startClient(c.Nodes, arguments...).requireSuccess()
+		return "", nil
+	}
+}
+
+func TestBrowserStatusPageKeepsItsSearchCurrent(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	publisher, err := client.NewPublisher(client.Config{Servers: localcluster.ListURLs(cluster.Nodes[0]), Token: cluster.Token}, "news-east", client.PublisherOptions{})
+	require.NoError(t, err)
+	require.NoError(t, cmp.Or(publisher.WriteChunk(t.Context(), []byte("data"), 0, 0), publisher.Flush(t.Context()), publisher.Close()))
+	cluster.runStatusScenario("followSearchResults", browserActions{
+		"end":    cluster.newCommandAction("end", "news-east"),
+		"delete": cluster.newCommandAction("delete", "news-east"),
+		"publish news-west": func() (string, error) {
+			cluster.publishBytes(cluster.Nodes, "news-west", []byte("data"))
+			return "", nil
+		},
+	})
+}
+
+func TestBrowserStatusPageTellsAStoppedEncoderFromAKilledOne(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDirectIngest)
+	startFFmpeg(t, encodeClip(t, 1, h264Options+aacOptions), formatDirectURL(cluster.Nodes[0], "rtmp", "stopped", cluster.Token)).requireSuccess()
+	killed := startFFmpeg(t, encodeClip(t, 120, h264Options+aacOptions), formatDirectURL(cluster.Nodes[0], "rtmp", "killed", cluster.Token))
+	cluster.waitForCommit(cluster.Nodes[0], "killed", 1)
+	killed.sendSignal(os.Kill)
+	cluster.runStatusScenario("tellAStopFromAKill", nil)
+}
+
+func TestBrowserStatusPageJoinsAfterALongSegmentWithALowTarget(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.startFrames(encodeFrameChunks(t, "-t 150 -s 160x90 -g 1000 -force_key_frames expr:gte(t,n_forced+3*gt(n_forced,2))"), 12*time.Second)
+	waitUntil(t, "the playlist has eight segments", func() bool { return cluster.countListedSegments() >= 8 })
+	cluster.runStatusScenario("joinAfterALongSegment", nil)
 }
 
 func (c testCluster) countListedSegments() int {

@@ -33,7 +33,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
 | K1631 | A client raises the alert for lost data | The takeover counts an unproven `acked_offset` in `baton_data_loss_refusals_total`. | `sim.TestKnownIssueUnprovenAckedOffsetRaisesNoAlert` |
 | K1632 | `broadcast.resumed` has another epoch than the next chunk | Not traced; `baton-sim replay 900819935660` showed it in 0.4, but not since. | None |
-| K1634 | The status page shows stale states | `stream_list.js` fetches recordings once, and `describeTrim` uses an old status. | None |
 | K1640 | A node without data connections accepts streams | `Monitor.CanReachWriteQuorum` counts a peer by the heartbeats of its control connection. | `sim.TestKnownIssueNodeWithoutDataConnectionsRefusesAHello` |
 | K1642 | The last chunks of a half-connected owner are late | By the code, `stream.queryOwner` waits on dead control connections, and nobody seals a segment whose owner is still heard. | None |
 | K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |

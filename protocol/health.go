@@ -8,6 +8,8 @@ const (
 	ReasonFinished Code = "finished"
 	// ReasonClosed means that the publisher or the network closed the connection.
 	ReasonClosed Code = "closed"
+	// ReasonStopped means that a direct RTMP encoder announced its stop. The broadcast stays open.
+	ReasonStopped Code = "stopped"
 	// ReasonReconnected means that the session resumed on another connection first.
 	ReasonReconnected Code = "reconnected"
 	// ReasonMoved means that the publisher left after the node had asked it to move.

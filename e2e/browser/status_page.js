@@ -11,6 +11,7 @@ await runOnStatusPage(async (page) => {
   await page.locator("#sites .healthy").nth(4).waitFor();
 
   await submitText(page, "Stream name", "<b>bold");
+  await page.goto(`${server}/#stream=<b>bold`);
   await waitForText(page, "#stream-error", 'bad_stream_name: stream name "<b>bold"');
   await waitForText(page, "#list-summary", "“<b>bold”");
   await page.getByLabel("Stream name").clear();

@@ -100,6 +100,8 @@ const scenarios = {
     await waitForText(page, "#copies", /: unknown$/);
     await waitForText(page, "#list-summary", "are not listed");
     await waitForText(page, "#player-message", /no_quorum|unavailable/);
+    await waitForText(page, "#other-nodes .unreachable-offer a:nth-of-type(3)", "/1");
+    assert.equal(await page.locator("#other-nodes .reachable-offer a").count(), 1);
     await saveScreenshot(page, "no-quorum");
     await requestAction("heal");
     await waitForHealthyPage(page);
@@ -115,7 +117,7 @@ const scenarios = {
 
     await submitText(page, "Access token", link.searchParams.get("token") ?? "");
     await waitForText(page, "#cluster-error", "enter a token that allows read on “*”");
-    await waitForText(page, "#list-error", "open a stream by its name");
+    await waitForText(page, "#list-error", /open a stream by its name.*only publish shows nothing/);
     await waitForPlayback(page, 0.5);
     await submitText(page, "Stream name", "sports");
     await waitForText(page, "#stream-error", "baton token --stream sports --action read");
@@ -180,11 +182,24 @@ const scenarios = {
     const liveDuration = await video.evaluate((/** @type {HTMLVideoElement} */ video) => video.duration);
     await requestAction("wait for more segments");
     const position = await video.evaluate((/** @type {HTMLVideoElement} */ video) => video.currentTime);
+    const shownTimes = await video.evaluateHandle((/** @type {HTMLVideoElement} */ video) => {
+      /** @type {number[]} */
+      const times = [];
+      /** @type {VideoFrameRequestCallback} */
+      const recordFrame = (_, { mediaTime }) => {
+        if (getComputedStyle(video).objectPosition === "50% 50%") times.push(mediaTime);
+        video.requestVideoFrameCallback(recordFrame);
+      };
+      video.requestVideoFrameCallback(recordFrame);
+      return times;
+    });
     await requestAction("end");
     await waitForText(page, "#player-caption", "Replay. The stream has ended.");
     await page.waitForFunction((duration) => document.getElementsByTagName("video")[0].duration > duration + 1, liveDuration);
     await waitForPlayback(page, 0.5);
     assert((await video.evaluate((/** @type {HTMLVideoElement} */ video) => video.currentTime)) >= position, "the replay restarted");
+    await page.waitForFunction(() => getComputedStyle(document.getElementsByTagName("video")[0]).objectPosition === "50% 50%");
+    assert.deepEqual(await shownTimes.evaluate((times) => times.filter((time) => time < 1)), [], "the first frames were shown again");
   },
 
   async keepReplayPosition(page) {
@@ -225,8 +240,6 @@ const scenarios = {
     await page.getByLabel("Stream name").fill("EVENING");
     await waitForText(page, "#recordings li:nth-child(1)", /evening-sport\s*not ended/);
     await waitForText(page, "#recordings li:nth-child(2)", /Evening-News\s*ended/);
-    await page.getByLabel("Stream name").press("Enter");
-    await waitForText(page, "#stream-error", "no stream has exactly the name “EVENING”");
     await clickElement(page.getByRole("link", { name: "evening-sport" }));
     await waitForText(page, "#connections", /Publisher closed the connection without ending the stream.* closed/);
 
@@ -265,7 +278,6 @@ const scenarios = {
     await page.waitForFunction(() => [...document.querySelectorAll("#streams a")].map((link) => link.textContent).join() === "late");
   },
 
-  // A status without the first byte stands for a broadcast of which retention has removed only a part.
   // The page gets no status between the end of one broadcast and the start of the next.
   async replayAcrossAMissedEnd(page) {
     const video = page.locator("video");
@@ -287,12 +299,78 @@ const scenarios = {
     }
   },
 
+  // A status without the first byte stands for a broadcast of which retention has removed only a part.
   async replayTrimmedStream(page) {
     await submitText(page, "Stream name", "news");
     await waitForText(page, "#player-caption", "The stream has ended. Retention or a deletion has removed all of its video.");
     await page.route(/\/v1\/streams\/news$/, async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), start_offset: 1, broadcast_start_offset: 0 } }));
     await waitForText(page, "#player-caption", "The stream has ended. Retention has removed the beginning of the broadcast.");
     await page.unrouteAll({ behavior: "wait" });
+  },
+
+  // The replay begins while the stream is disconnected. Later statuses have more bytes, and have lost all of that replay's.
+  async trimPastAReplay(page) {
+    await submitText(page, "Stream name", "news");
+    await waitForReplayFromStart(page);
+    await page.route(/\/v1\/streams\/news$/, async (route) => {
+      const status = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...status, start_offset: status.committed_offset, committed_offset: 2 * status.committed_offset } });
+    });
+    await waitForText(page, "#player-caption", "Retention has removed this part.");
+    await page.unrouteAll({ behavior: "wait" });
+
+    await requestAction("end");
+    await waitForText(page, "#broadcasts li", /\d\ss/);
+    await page.route(/\/v1\/streams\/news$/, async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), start_offset: 1 } }));
+    await clickElement(page.locator("#broadcasts button"));
+    await waitForText(page, "#player-caption", /^Replay of .*Retention has removed the beginning of the broadcast/);
+    await page.unrouteAll({ behavior: "wait" });
+  },
+
+  // "news-east" is disconnected.
+  async followSearchResults(page) {
+    await page.getByLabel("Stream name").fill("news");
+    await waitForText(page, "#recordings li", /news-east\s*not ended/);
+    await requestAction("end");
+    await waitForText(page, "#recordings li", /news-east\s*ended/);
+    await requestAction("publish news-west");
+    await waitForText(page, "#recordings li", /news-west\s*ended/);
+
+    for (const text of ["news", "s w"]) {
+      const searches = ["streams", "broadcasts"].map((path) => page.waitForResponse((response) => response.url().includes(`/v1/${path}?`) && response.url().includes(path === "streams" ? "limit=2" : "from=")));
+      await submitText(page, "Stream name", text);
+      await Promise.all(searches);
+      await page.waitForResponse(/v1\/streams\?limit=25/);
+      assert.equal(new URL(page.url()).hash, "", `Enter after “${text}” left the list`);
+    }
+    await page.getByLabel("Stream name").fill("news");
+    await waitForText(page, "#recordings li", "news-east");
+    await requestAction("delete");
+    await page.locator("#recordings li", { hasText: "news-east" }).waitFor({ state: "detached" });
+
+    // Every page has a next one, as for a stream with more broadcasts than a search reads.
+    await page.route(/v1\/broadcasts\?search=/, async (route) => {
+      const response = await route.fetch({ url: route.request().url().replace("after=more", "after=") });
+      await route.fulfill({ json: { ...(await response.json()), next_after: "more" } });
+    });
+    await submitText(page, "Stream name", "west");
+    await waitForText(page, "#stream-title", "news-west");
+    await page.unrouteAll({ behavior: "wait" });
+  },
+
+  async tellAStopFromAKill(page) {
+    for (const [name, text] of [["stopped", /stopped its encoder normally.* stopped/], ["killed", /closed the connection without ending.* closed/]]) {
+      await submitText(page, "Stream name", String(name));
+      await waitForText(page, "#connections", text);
+    }
+  },
+
+  // Segments have 1 s, but for an earlier one of 4 s.
+  async joinAfterALongSegment(page) {
+    await submitText(page, "Stream name", "news");
+    await waitForPlayback(page, 0.5);
+    const playlist = await page.request.get(new URL((await page.locator("video").getAttribute("src")) ?? "", server).href);
+    assert.match(await playlist.text(), /#EXT-X-TARGETDURATION:1\n/);
   },
 
   async explainPlayerErrors(page) {

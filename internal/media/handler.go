@@ -90,6 +90,12 @@ type ContinuingSink interface {
 	HasEarlierInput() bool
 }
 
+// StopRecorder is a Sink that distinguishes an encoder's announced stop from any other clean close.
+type StopRecorder interface {
+	// RecordStop precedes Close.
+	RecordStop()
+}
+
 // KeyDerivationLimiter is a Handler that decides whether a caller may cause an SRT key derivation.
 type KeyDerivationLimiter interface {
 	// AdmitKeyDerivation checks the request's credential, and waits for CPU time.

@@ -8,4 +8,4 @@
 
 **Test.** `TestBrowserStatusPageReplaysOneWholeBroadcastAfterTheNextBegins`. **Cost.** None.
 
-**Still open.** Chromium shows the first frame for about 0.1 s when the page extends a replay. That has no test.
+The flash of the first frame is in [K1634](k1634-status-page-faults.md).

@@ -48,6 +48,8 @@ type connection struct {
 
 	// processedBytes is the input up to the last message that was passed on, and 0 unless the encoder was accepted.
 	processedBytes uint64
+	// hasStopped is set if the encoder announced the end of its input.
+	hasStopped bool
 
 	connect  command
 	stream   string
@@ -105,6 +107,7 @@ func (c *connection) receiveMedia(output *flv.Remuxer) (err error) {
 		switch {
 		case errors.Is(readErr, io.EOF) || (readErr != nil && !isPublishing) || received.name == "deleteStream":
 			c.markProcessed()
+			c.hasStopped = !isPublishing || received.name == "deleteStream"
 			return c.socket.announcedCause
 		case readErr != nil:
 			return describeReadError("message", readErr)

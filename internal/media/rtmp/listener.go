@@ -101,5 +101,8 @@ func publishStream(ctx context.Context, c *connection, handler media.Handler, re
 		err = cmp.Or(err, remuxer.Close())
 	}
 	err = cmp.Or(err, chunker.Close())
+	if recorder, isRecorder := sink.(media.StopRecorder); isRecorder && c.hasStopped {
+		recorder.RecordStop()
+	}
 	return cmp.Or(err, sink.Close(err))
 }

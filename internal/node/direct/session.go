@@ -65,6 +65,8 @@ type session struct {
 	// isClosing is set once the session gets no further chunk.
 	isClosing       atomic.Bool
 	hasEarlierInput bool
+	// stopCause replaces the cause of a clean close.
+	stopCause error
 	*disconnectSignals
 	// unbind stops a revocation or a drain from disconnecting the encoder.
 	unbind func()
@@ -155,6 +157,11 @@ func (s *session) waitForCommits() {
 // readClock dates a chunk by when this node read it, even if it waits for a takeover.
 func (s *session) readClock() uint64 { return uint64(time.Since(s.startedAt).Milliseconds()) + 1 }
 
+// RecordStop implements media.StopRecorder.
+func (s *session) RecordStop() {
+	s.stopCause = protocol.Errorf(protocol.ReasonStopped, "the encoder has stopped")
+}
+
 // Close waits until every chunk is committed. A detached session continues in the background.
 func (s *session) Close(cause error) error {
 	s.isClosing.Store(true)
@@ -188,7 +195,7 @@ func (s *session) closeConnection(cause error) {
 		}
 	}
 	s.unregister() // The owner then records that the session is over.
-	s.connection.Close(cause)
+	s.connection.Close(cmp.Or(cause, s.stopCause))
 }
 
 func (s *session) unregister() {

@@ -23,8 +23,17 @@ export function reportProblem(source, problem) {
   const shown = problems.find((problem) => problem?.isTokenError) ?? problems.find((problem) => problem?.isNodeError);
   getElement("alert", HTMLElement).hidden = !shown;
   setChildren("alert-message", shown?.message ?? "");
-  const links = offeredNodes.flatMap((node) => [" ", createElement("a", { href: `${node.url}/${location.hash}` }, node.name)]);
-  setChildren("other-nodes", ...(shown?.isNodeError ? [links.length ? "Open another node:" : "Open the URL of another node.", ...links] : []));
+  const offers = [...renderOffer(true, "Open another node:"), ...renderOffer(false, "This node did not reach these, so they are down unless it is the one that is cut off:")];
+  setChildren("other-nodes", ...(!shown?.isNodeError ? [] : offers.length > 0 ? offers : ["Open the URL of another node."]));
+}
+
+/**
+ * @param {boolean} isReachable
+ * @param {string} introduction
+ */
+function renderOffer(isReachable, introduction) {
+  const links = offeredNodes.filter((node) => node.reachable === isReachable).flatMap((node) => [" ", createElement("a", { href: `${node.url}/${location.hash}` }, node.name)]);
+  return links.length === 0 ? [] : [createElement("div", { className: isReachable ? "reachable-offer" : "unreachable-offer" }, introduction, ...links)];
 }
 
 /**

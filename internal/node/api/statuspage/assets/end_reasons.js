@@ -4,6 +4,7 @@
  */
 const explanations = new Map([
   ["finished", ["Publisher", "ended the stream normally."]],
+  ["stopped", ["Publisher", "stopped its encoder normally. The broadcast stays open until an end or its timeout."]],
   ["closed", ["Publisher", "closed the connection without ending the stream, or its network reset it."]],
   ["timeout", ["Publisher", "went silent. Its network dropped, or its device stopped."]],
   ["reconnected", ["Publisher", "lost its connection, and resumed on a new one."]],

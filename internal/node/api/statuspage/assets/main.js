@@ -1,15 +1,19 @@
-import { fetchJSON, RequestError } from "./api.js";
+import { fetchJSON } from "./api.js";
 import { searchRecordings } from "./broadcasts.js";
 import { showCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
 import { showStream } from "./stream.js";
 import { showStreamList } from "./stream_list.js";
 
+/** @import { RequestError } from "./api.js" */
+/** @import { StreamList } from "../types.d.ts" */
+
 /** The token stays in this tab's session storage, and out of every URL. */
 const tokenKey = "baton-token";
 
 let clusterView = new AbortController();
 let streamView = new AbortController();
+let lookup = new AbortController();
 
 function renderPage() {
   clusterView.abort();
@@ -40,22 +44,36 @@ function scrollToStream() {
 }
 
 /**
- * Opens the stream with the name text. If there is none, it changes to the only stream that matches.
+ * Opens the stream with the name text, or else the only one that matches. With several matches, the list stays.
  * @param {string} text
  */
 async function openMatch(text) {
-  const formatHash = (/** @type {string} */ stream) => `#${new URLSearchParams({ stream })}`;
-  const [token, signal] = [sessionStorage.getItem(tokenKey) ?? "", clusterView.signal];
-  location.hash = formatHash(text);
+  lookup.abort();
+  lookup = new AbortController();
+  const { signal } = lookup;
+  const name = await findStreamName(text, sessionStorage.getItem(tokenKey) ?? "", signal);
+  if (!name || signal.aborted) return;
+  location.hash = `#${new URLSearchParams({ stream: name })}`;
   scrollToStream();
-  try {
-    const code = await fetchJSON(`v1/streams/${encodeURIComponent(text)}?limit=1`, token, signal).then(() => "", (/** @type {RequestError} */ error) => error.code);
-    if (!["not_found", "bad_stream_name", "forbidden"].includes(code)) return;
-    const { broadcasts, isComplete } = await searchRecordings(text, token, signal);
-    if (isComplete && broadcasts.length === 1 && location.hash === formatHash(text)) location.replace(formatHash(broadcasts[0].stream));
-  } catch (error) {
-    if (!(error instanceof RequestError)) throw error; // The list reports a failed search.
-  }
+}
+
+/**
+ * Returns text itself if it is a valid name that nothing matches, since the stream's section then gives the reason.
+ * @param {string} text
+ * @param {string} token
+ * @param {AbortSignal} signal
+ */
+async function findStreamName(text, token, signal) {
+  const code = await fetchJSON(`v1/streams/${encodeURIComponent(text)}?limit=1`, token, signal).then(() => "", (/** @type {RequestError} */ error) => error.code);
+  if (!["not_found", "bad_stream_name", "forbidden"].includes(code)) return text;
+  // The list reports a failed search.
+  const [liveNames, recordedNames] = await Promise.all([
+    fetchJSON(`v1/streams?${new URLSearchParams({ search: text, limit: "2" })}`, token, signal).then((/** @type {StreamList} */ list) => list.streams.map(({ name }) => name), () => []),
+    searchRecordings(text, token, signal).then(({ broadcasts }) => broadcasts.map(({ stream }) => stream), () => []),
+  ]);
+  const names = [...new Set([...liveNames, ...recordedNames])];
+  if (names.length === 0) return code === "bad_stream_name" ? "" : text;
+  return names.length === 1 ? names[0] : "";
 }
 
 /**
@@ -78,6 +96,7 @@ bindInput("token", (input) => {
 });
 bindInput("stream-name", (input) => openMatch(input.value.trim()));
 addEventListener("hashchange", () => {
+  lookup.abort();
   renderSelectedStream();
   scrollToStream();
 });

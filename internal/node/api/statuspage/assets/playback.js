@@ -45,6 +45,12 @@ export async function runPlayback(video, url, replay, signal) {
   while (!signal.aborted) {
     try {
       const playlist = await checkSource();
+      const startOffset = !isReplay && findStartAfterLongSegment(playlist);
+      if (startOffset) {
+        const target = new URL(url, location.href);
+        target.searchParams.set("start_offset", startOffset);
+        url = target.href;
+      }
       // A single failure may be an outage that ended before the check.
       if (formatErrorCount > 1) {
         showMessage(`The node serves the video, but this browser cannot play it (${video.error?.message || "no reason given"}). Open a playlist in a player such as VLC.`);
@@ -82,9 +88,26 @@ function hasFormatError({ error, readyState }) {
   return error !== null && (error.code === MediaError.MEDIA_ERR_DECODE || readyState < HTMLMediaElement.HAVE_CURRENT_DATA);
 }
 
+/**
+ * Chromium reloads a live playlist once per target duration, and then keeps only three segments. One long segment raises
+ * that target for minutes. If three no longer span it, this returns an offset from which a playlist has a lower one.
+ * @param {string} playlist
+ */
+function findStartAfterLongSegment(playlist) {
+  const targetSeconds = Number(playlist.match(/^#EXT-X-TARGETDURATION:(\d+)/m)?.[1]);
+  const latest = listSegments(playlist).slice(-minLiveSegmentCount);
+  const isStarved = latest.length === minLiveSegmentCount && latest.reduce((sum, { seconds }) => sum + seconds, 0) < targetSeconds;
+  return isStarved && targetSeconds > 1 && !playlist.includes("#EXT-X-ENDLIST") ? latest[0].path.match(/(\d+)-\d+\.ts/)?.[1] : undefined;
+}
+
+/** @param {string} playlist */
+function listSegments(playlist) {
+  return [...playlist.matchAll(/^#EXTINF:([\d.]+).*\n(?:#.*\n)*(.+)/gm)].map(([, seconds, path]) => ({ seconds: Number(seconds), path }));
+}
+
 /** @param {string} playlist */
 function hasEnoughSegments(playlist) {
-  return playlist.includes("#EXT-X-ENDLIST") || (playlist.match(/^#EXTINF:/gm) ?? []).length >= minLiveSegmentCount;
+  return playlist.includes("#EXT-X-ENDLIST") || listSegments(playlist).length >= minLiveSegmentCount;
 }
 
 /**
@@ -95,10 +118,10 @@ function hasEnoughSegments(playlist) {
  */
 async function checkPlaylist(url, position, signal) {
   const playlist = await sendRequest(url, { signal }, (response) => response.text());
-  const segments = [...playlist.matchAll(/^#EXTINF:([\d.]+).*\n(?:#.*\n)*(.+)/gm)];
+  const segments = listSegments(playlist);
   let endTime = 0;
-  const index = segments.findIndex(([, duration]) => (endTime += Number(duration)) > position);
-  for (const [, , path] of index < 0 ? segments.slice(-2) : segments.slice(index, index + 2)) {
+  const index = segments.findIndex(({ seconds }) => (endTime += seconds) > position);
+  for (const { path } of index < 0 ? segments.slice(-2) : segments.slice(index, index + 2)) {
     await sendRequest(new URL(path, new URL(url, location.href)), { signal }, async (response) => response.body?.cancel());
   }
   return playlist;
@@ -107,6 +130,7 @@ async function checkPlaylist(url, position, signal) {
 /**
  * Returns when the video element fails or signal aborts. After a failed playlist reload, Chromium
  * stalls permanently without an error, so a stall that outlasts two new segments is a failure too.
+ * So is one that findStartAfterLongSegment can prevent.
  * @param {HTMLVideoElement} video
  * @param {() => Promise<string>} checkSource Is called during a stall, and may throw its cause.
  * @param {AbortSignal} signal
@@ -116,8 +140,10 @@ async function waitForFailure(video, checkSource, signal) {
   while (!signal.aborted && !video.error && playlistsDuringStall.size < 3) {
     const previousTime = video.currentTime;
     await sleep(progressIntervalMilliseconds);
-    const isStalled = video.currentTime === previousTime && !video.ended && video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
-    if (isStalled && !document.hidden) playlistsDuringStall.add(await checkSource());
+    const isWaiting = video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && !video.ended && !document.hidden;
+    const playlist = isWaiting ? await checkSource() : "";
+    if (findStartAfterLongSegment(playlist)) return;
+    if (isWaiting && video.currentTime === previousTime) playlistsDuringStall.add(playlist);
     else playlistsDuringStall.clear();
   }
 }

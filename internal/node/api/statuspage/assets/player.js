@@ -1,5 +1,6 @@
 import { formatTime } from "./broadcasts.js";
 import { createElement, getElement, setChildren } from "./dom.js";
+import { holdPicture, releasePicture } from "./held_picture.js";
 import { runPlayback } from "./playback.js";
 
 /** @import { Broadcast, StreamStatus } from "../types.d.ts" */
@@ -74,12 +75,14 @@ export class Player {
     const url = !replay ? this.#formatLiveURL(stream) : "status" in replay && !replay.hasMissedEnd ? this.#formatReplayURL(replay.status) : this.#formatURL("replay", { broadcast });
     if (url !== this.#url) {
       const isPaused = Boolean(replay) && this.#video.paused && this.#video.played.length > 0 && this.#url !== "";
+      if (replay && this.#url) holdPicture(this.#video);
+      else releasePicture(this.#video);
       this.stopPlayback();
       this.#url = url;
       runPlayback(this.#video, url, replay && { position: this.#position, isPaused }, this.#playback.signal);
     }
     const subject = replay && "broadcast" in replay ? `Replay of ${formatTime(replay.broadcast.started_at)}` : "Replay";
-    setChildren("player-caption", describePlayback(stream, replay && subject) + (replay && "status" in replay ? describeTrim({ ...replay.status, start_offset: stream.start_offset }) : ""));
+    setChildren("player-caption", describePlayback(stream, replay && subject) + (replay ? describeTrim(stream, replay) : ""));
     const replayLink = this.#renderLink("replay", "Replay playlist", { broadcast });
     setChildren("playlist-links", this.#renderLink("index", "Live playlist", {}), " · ", replayLink);
     this.#modeButton.hidden = Boolean(replay) && stream.state !== "live";
@@ -157,8 +160,17 @@ function describePlayback({ state }, replayName) {
   return `${replayName ?? "The last video received"}. ${state === "ended" ? "The stream has ended" : "The publisher is disconnected"}.`;
 }
 
-/** @param {StreamStatus} stream */
-function describeTrim(stream) {
-  if (stream.start_offset > 0 && stream.start_offset >= stream.committed_offset) return " Retention or a deletion has removed all of its video.";
-  return stream.start_offset > (stream.broadcast_start_offset ?? 0) ? " Retention has removed the beginning of the broadcast." : "";
+/**
+ * @param {StreamStatus} stream The latest status.
+ * @param {{ broadcast: Broadcast } | { status: StreamStatus }} replay
+ */
+function describeTrim(stream, replay) {
+  const startOffset = "broadcast" in replay ? Number(replay.broadcast.id.split("~").at(-1)) : (replay.status.broadcast_start_offset ?? 0);
+  const replayEnd = "broadcast" in replay ? (replay.broadcast.end_offset ?? Infinity) : replay.status.committed_offset;
+  const latestStart = stream.broadcast_start_offset ?? 0;
+  const hasKnownEnd = "broadcast" in replay || replay.status.state === "ended";
+  const broadcastEnd = hasKnownEnd ? replayEnd : latestStart === startOffset ? stream.committed_offset : latestStart;
+  if (stream.start_offset > 0 && stream.start_offset >= broadcastEnd) return " Retention or a deletion has removed all of its video.";
+  if (stream.start_offset <= startOffset) return "";
+  return stream.start_offset >= replayEnd ? " Retention has removed this part. The broadcast's Play button has the rest." : " Retention has removed the beginning of the broadcast.";
 }

@@ -1,4 +1,4 @@
-import { fetchJSON, RequestError } from "./api.js";
+import { fetchJSON, RequestError, sleep } from "./api.js";
 import { formatTime, searchRecordings } from "./broadcasts.js";
 import { createElement, getElement, setChildren } from "./dom.js";
 import { lateBacklogMilliseconds, renderBacklog } from "./health.js";
@@ -8,10 +8,13 @@ import { runPoll } from "./poll.js";
 
 const pageSize = 25;
 const searchDebounceMilliseconds = 200;
+const intervalMilliseconds = 3000;
+/** A search of recordings can take a quorum read per broadcast, so the pause after it is this many times its duration. */
+const searchPauseFactor = 10;
 
 /**
  * Keeps one page of the live streams current until signal aborts. The node searches and pages. A search
- * also lists the other streams that match, once.
+ * also lists the other streams that match.
  * @param {string} token
  * @param {AbortSignal} signal
  */
@@ -35,6 +38,14 @@ export function showStreamList(token, signal) {
     /** @type {{ broadcasts: Broadcast[], note: string }} */
     let recordings = { broadcasts: [], note: "" };
 
+    async function followRecordings() {
+      while (!pageSignal.aborted) {
+        const startTime = performance.now();
+        if (!document.hidden) await findRecordings();
+        await sleep(Math.max(intervalMilliseconds, searchPauseFactor * (performance.now() - startTime)));
+      }
+    }
+
     async function findRecordings() {
       try {
         const { broadcasts, isComplete } = await searchRecordings(search, token, pageSignal);
@@ -47,7 +58,7 @@ export function showStreamList(token, signal) {
     }
 
     renderRecordings(recordings, listedNames);
-    if (search && !lateFilter.checked && cursors.length === 0) findRecordings();
+    if (search && !lateFilter.checked && cursors.length === 0) followRecordings();
 
     /** @param {string} [nextCursor] */
     function renderPager(nextCursor) {
@@ -59,7 +70,7 @@ export function showStreamList(token, signal) {
 
     runPoll(pageSignal, {
       sectionId: "list",
-      intervalMilliseconds: 3000,
+      intervalMilliseconds,
       fetchReply: () => fetchJSON(`v1/streams?${query}`, token, pageSignal),
       renderReply(/** @type {StreamList} */ list) {
         const scopes = [lateFilter.checked && "that is late", cursors.length > 0 || list.next_after ? "on this page" : search && `with “${search}” in its name`];
@@ -68,7 +79,7 @@ export function showStreamList(token, signal) {
         renderRecordings(recordings, listedNames);
         renderPager(list.next_after);
       },
-      forbiddenMessage: "To list streams, enter a token that allows read on “*”. With this one, open a stream by its name.",
+      forbiddenMessage: "To list streams, enter a token that allows read on “*”. One that allows read on fewer can open a stream by its name. One that allows only publish shows nothing.",
       clearSection() {
         for (const id of ["streams", "list-summary"]) setChildren(id);
         renderPager();
