@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
@@ -118,4 +119,19 @@ func TestBrowserOffersTheVideoOfAClosedPage(t *testing.T) {
 func TestBrowserKeepsEveryFrameWhileTracksStartChangeAndFail(t *testing.T) {
 	t.Parallel()
 	startCluster(t).runCameraScenario("changeTracks", nil)
+}
+
+func TestBrowserKeepsItsSoundWhileItsThreadIsBlocked(t *testing.T) {
+	t.Parallel()
+	startCluster(t).runCameraScenario("blockThread", nil)
+}
+
+func TestKnownIssueAudioEncoderKeepsUpWithSlowAnimationFrames(t *testing.T) {
+	const message = "the seconds of audio that the page encoded in 15 s"
+	knownissue.ExpectFailure(t, "K2021", message)
+	match := regexp.MustCompile(`audio seconds: (\d+)`).FindSubmatch(startCluster(t).runCameraScenario("drawSlowly", nil))
+	require.NotNil(t, match)
+	secondCount, err := strconv.Atoi(string(match[1]))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, secondCount, 14, message)
 }

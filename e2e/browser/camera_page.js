@@ -260,6 +260,35 @@ const scenarios = {
     assert(audioTimes.length > 3 * 46);
   },
 
+  // The page's thread is blocked for 3 s. The audio would have a gap there, since none above 1 s is filled.
+  async blockThread(page) {
+    await goLive(page);
+    await waitUntilLive(page, 40);
+    await page.evaluate(() => {
+      for (const end = performance.now() + 3000; performance.now() < end; );
+    });
+    await waitUntilLive(page, 40);
+    await endBroadcast(page);
+    const times = listFrameTimes(await readStream("news"), audioPid);
+    assert.deepEqual(times.filter((time, index) => time - times[index - 1] > 2), []);
+    assert(times[times.length - 1] - times[0] > 4);
+  },
+
+  // Each animation frame takes 50 ms. It reports the seconds of audio that the stream gains in 15 s.
+  async drawSlowly(page) {
+    await goLive(page);
+    await waitUntilLive(page, 40);
+    const countAudioSeconds = async () => (listFrameTimes(await readStream("news"), audioPid).length * 1024) / 48000;
+    const initialSeconds = await countAudioSeconds();
+    await page.evaluate(async () => {
+      for (let count = 0; count < 300; count++) {
+        await new Promise(requestAnimationFrame);
+        for (const end = performance.now() + 50; performance.now() < end; );
+      }
+    });
+    console.error(`audio seconds: ${Math.round((await countAudioSeconds()) - initialSeconds)}`);
+  },
+
   async changeTracks(page) {
     await page.addInitScript(generateTracks);
     await page.addInitScript(() => (IDBObjectStore.prototype.put = () => { throw new DOMException("full", "QuotaExceededError"); }));

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { EncodedVideoPacketSource, type VideoSample } from "mediabunny";
+import type { VideoSample } from "mediabunny";
 import { TrackCapture } from "./track_capture.js";
 
 test("every track omits the same pauses, whatever its samples", async () => {
@@ -10,9 +10,8 @@ test("every track omits the same pauses, whatever its samples", async () => {
     let process!: (sample: VideoSample) => null;
     const capture = new TrackCapture<VideoSample>(
       new EventTarget() as MediaStreamTrack,
-      (output, processSample) => {
+      (processSample) => {
         process = processSample;
-        output.addVideoTrack(new EncodedVideoPacketSource("avc"));
         return { errorPromise: new Promise(() => {}) } as never;
       },
       { readClockSeconds: () => 0, getOmittedSeconds: () => omittedSeconds, handleSample: (sample) => timestamps.push(sample.timestamp), handleError: assert.ifError },

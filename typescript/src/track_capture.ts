@@ -1,9 +1,14 @@
 import { type AudioSample, MediaStreamAudioTrackSource, MediaStreamVideoTrackSource, Mp4OutputFormat, NullTarget, Output, type VideoSample } from "mediabunny";
+import { AudioReader } from "./audio_reader.js";
 import { toError } from "./error.js";
 
-type Source = MediaStreamVideoTrackSource | MediaStreamAudioTrackSource;
-/** Adds a source to output. Its timestamps start at 0, and its samples go to process. */
-type AddSource<Sample> = (output: Output, process: (sample: Sample) => null) => Source;
+interface Source {
+  errorPromise: Promise<unknown>;
+  starting?: Promise<void>;
+  cancel(): Promise<void>;
+}
+/** Starts a source whose samples go to process, with the time for which the source has held them. */
+type OpenSource<Sample> = (process: (sample: Sample, waitSeconds?: number) => null) => Source;
 
 export interface CaptureHandler<Sample> {
   /** Returns the time on the clock of all tracks. */
@@ -15,16 +20,16 @@ export interface CaptureHandler<Sample> {
   handleError(error: Error): void;
 }
 
-/** Reads one track with Mediabunny, which can do that in every browser. Its output gets no sample. */
+/** Reads one track, and puts its samples on the clock of all tracks. */
 export class TrackCapture<Sample extends VideoSample | AudioSample> {
-  private output?: Output;
+  private source?: Source;
   /** These belong to the last sample that the handler got. */
   private last = { seconds: -Infinity, omittedSeconds: 0 };
   private readonly listeners = new AbortController();
 
   constructor(
     private readonly track: MediaStreamTrack,
-    private readonly addSource: AddSource<Sample>,
+    private readonly openSource: OpenSource<Sample>,
     private readonly handler: CaptureHandler<Sample>,
   ) {
     track.addEventListener("ended", () => handler.handleError(new Error(`the ${track.kind} track has ended`)), { signal: this.listeners.signal });
@@ -34,10 +39,9 @@ export class TrackCapture<Sample extends VideoSample | AudioSample> {
   async start(): Promise<void> {
     if (this.listeners.signal.aborted) return;
     let offsetSeconds: number | undefined;
-    const output = (this.output = new Output({ format: new Mp4OutputFormat({ fastStart: false }), target: new NullTarget() }));
-    const source = this.addSource(output, (sample) => {
+    const source = this.openSource((sample, waitSeconds = 0) => {
       if (this.listeners.signal.aborted) return null;
-      offsetSeconds ??= this.handler.readClockSeconds() - sample.timestamp;
+      offsetSeconds ??= this.handler.readClockSeconds() - waitSeconds - sample.timestamp;
       const omittedSeconds = this.handler.getOmittedSeconds();
       if (omittedSeconds === undefined) return null;
       const seconds = sample.timestamp + offsetSeconds - omittedSeconds;
@@ -51,39 +55,45 @@ export class TrackCapture<Sample extends VideoSample | AudioSample> {
       }
       return null;
     });
+    this.source = source;
     source.errorPromise
       .catch(async (error) => {
         if (offsetSeconds === undefined || this.track.readyState === "ended") throw error;
-        await output.cancel();
+        await source.cancel();
         await this.start();
       })
       .catch((error) => this.handler.handleError(toError(error)));
-    await output.start();
+    await source.starting;
   }
 
   async stop(): Promise<void> {
     this.listeners.abort();
-    await this.output?.cancel();
+    await this.source?.cancel();
   }
+}
+
+/** Mediabunny can read a track in every browser. Its output gets no sample. */
+function startOutput(source: MediaStreamVideoTrackSource | MediaStreamAudioTrackSource): Source {
+  const output = new Output({ format: new Mp4OutputFormat({ fastStart: false }), target: new NullTarget() });
+  if (source instanceof MediaStreamVideoTrackSource) output.addVideoTrack(source);
+  else output.addAudioTrack(source);
+  return { errorPromise: source.errorPromise, starting: output.start(), cancel: () => output.cancel() };
 }
 
 export function captureVideo(track: MediaStreamVideoTrack, frameRate: number, handler: CaptureHandler<VideoSample>): TrackCapture<VideoSample> {
   // A screen or a canvas has frames only when it changes, so it is sampled. So is a track that the browser cannot read directly.
   const isSampled = track.getSettings().displaySurface !== undefined || "canvas" in track || !("MediaStreamTrackProcessor" in globalThis);
-  const addSource: AddSource<VideoSample> = (output, process) => {
+  const openSource: OpenSource<VideoSample> = (process) => {
     const config = { codec: "avc", bitrate: 1, sizeChangeBehavior: "contain", transform: { process } } as const;
-    const source = new MediaStreamVideoTrackSource(track, config, { frameRate: isSampled ? frameRate : null, timestampBase: "zero" });
-    output.addVideoTrack(source);
-    return source;
+    return startOutput(new MediaStreamVideoTrackSource(track, config, { frameRate: isSampled ? frameRate : null, timestampBase: "zero" }));
   };
-  return new TrackCapture(track, addSource, handler);
+  return new TrackCapture(track, openSource, handler);
 }
 
 export function captureAudio(track: MediaStreamAudioTrack, handler: CaptureHandler<AudioSample>): TrackCapture<AudioSample> {
-  const addSource: AddSource<AudioSample> = (output, process) => {
-    const source = new MediaStreamAudioTrackSource(track, { codec: "aac", bitrate: 1, transform: { process } }, { timestampBase: "zero" });
-    output.addAudioTrack(source);
-    return source;
-  };
-  return new TrackCapture(track, addSource, handler);
+  const openSource: OpenSource<AudioSample> = (process) =>
+    "MediaStreamTrackProcessor" in globalThis
+      ? new AudioReader(track, process)
+      : startOutput(new MediaStreamAudioTrackSource(track, { codec: "aac", bitrate: 1, transform: { process } }, { timestampBase: "zero" }));
+  return new TrackCapture(track, openSource, handler);
 }
