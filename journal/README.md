@@ -103,6 +103,7 @@ and [where a storm's time goes](storm-time.md).
 - [Replay playlists of long recordings](hls-replay.md)
 - [Chromium's own player: discontinuities and early joins](hls-native-player.md)
 - [Low-Latency HLS](low-latency-hls.md)
+- [`live.m3u8` as a function of the log](live-playlist-from-the-log.md)
 - [One demultiplexer for all outputs](output-frames.md)
 - [Sending SRT and RTMP](output-senders.md)
 - [MP4 files in bounded memory](mp4-files.md)

@@ -9,7 +9,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1300 | An MP4 ends with an unfinished picture | Nothing marks the end of a picture that fills its last packet. | `mp4.TestKnownIssueFileOmitsAPictureThatItsPublisherNeverFinished` |
 | K1600 | An MP4's audio is early after a gap | `mp4.computeDuration` expresses a gap as one long sample, which a decoder plays at its normal length. | `mp4.TestKnownIssueAudioGapIsFilledWithSamples` |
 | K1601 | An MP4 has the wrong speed after a new sample rate | `track.setFormat` only adds a sample description, which Chromium ignores. | None |
-| K1602 | The audio of `live.m3u8` drifts | `silenceFiller.fillPart` compares each frame only with the previous one, so gaps below 250 ms add up. | `llhls.TestKnownIssueSmallAudioGapsDoNotAddUp` |
 | K1603 | A picture with a repeated decode time is dropped | `Demuxer.addPacket` takes an equal time for a continuation. | `demux.TestKnownIssuePictureWithARepeatedDecodeTimeIsKept` |
 | K1604 | One late timestamp removes audio or freezes video | `Timeline.ShiftFrame` drops or delays every frame below the track's highest time. | `demux.TestKnownIssueOneLatePictureDelaysNoOther`, `demux.TestKnownIssueOneLateAudioFrameRemovesNoOther` |
 | K1605 | Pictures after a video pause are late | `Demuxer.scanChunk` restarts the clock at each split, and `completePES` adds a presentation delay that already spans the pause. | `demux.TestKnownIssuePicturesAfterAVideoPauseKeepTheirTimes` |
@@ -21,11 +20,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1611 | A late reader loses such AAC | ffmpeg sends the element once, and MPEG-TS ingest does not repeat it. | `rtmp.TestKnownIssueLateReaderGetsAACWithAProgramConfigElement` |
 | K1612 | MP2 audio is silently omitted | `mp4.CheckFrame` carries only AAC and Opus, and no reply names an omitted track. | `mp4.TestKnownIssueFileKeepsMP2` |
 | K1613 | The RTMP output's Opus header is big-endian | `flv.encodeConfiguration` uses mediacommon's `IDHeader.Marshal`. | `rtmp.TestKnownIssueOpusHeaderIsLittleEndian` |
-| K1614 | `PART-TARGET` changes | `Playlist.encodeText` takes the longest listed part, and `addFrameToPart` predicts a part's end from one frame interval. | `llhls.TestKnownIssuePartTargetIsConstant` |
-| K1615 | `live.m3u8` fails with a short GOP | `Feed.addFrames` lets a window join at a keyframe without a mark, from which it loads no history. | `llhls.TestKnownIssuePausedStreamWithAShortGOPHasAPlaylist` |
-| K1616 | Nodes list different live windows | `packager.trimSegments` keeps three target durations, but `window.loadHistory` loads 10 s. | None |
-| K1617 | hls.js loops in an outage | `addFrameToPart` assigns audio by arrival, so the edge that hls.js computes precedes its position. | None |
-| K1618 | A blocking reload lacks its segment | `Service.GetPlaylist` waits 0.6 target durations even while the stream advances. | `llhls.TestKnownIssueBlockingReloadWaitsWhileTheStreamAdvances` |
+| K1940 | A pause of the video after an open or large GOP stalls `live.m3u8` | `pictureGroup` can repeat only the pictures since an IDR frame, up to 4 MiB. | `llhls.TestKnownIssuePauseAfterAnOpenGOPIsFilled` |
 | K1619 | Players in one page share six connections | `newHTTPServer` allows only HTTP/1.1. | `api.TestKnownIssueServerAcceptsHTTP2` |
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
 | K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |

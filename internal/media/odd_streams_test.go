@@ -91,8 +91,8 @@ func (l *chunkLog) ReadRange(_ context.Context, _ string, from, end protocol.Off
 	}
 }
 
-func newHub(log *chunkLog, budget *feed.Budget) *feed.Hub {
-	return feed.NewHub(func(context.Context, string) (feed.Source, protocol.Offset, error) { return log, 0, nil }, budget)
+func (l *chunkLog) openBroadcast(context.Context, string, protocol.Offset, protocol.Offset) (feed.Source, error) {
+	return l, nil
 }
 
 // forEachOddStream runs test with two seeds of each shape, or one in a short run.
@@ -160,8 +160,8 @@ func readReplay(t *testing.T, chunks []protocol.Chunk) error {
 // startIndex makes a window start at the first chunk.
 type startIndex struct{}
 
-func (startIndex) ListRecentSegments(context.Context, string, protocol.Offset, time.Duration) (hls.RecentSegments, error) {
-	return hls.RecentSegments{Segments: []hls.Segment{{}}, HasFirst: true}, nil
+func (startIndex) ListRecentSegments(context.Context, string, time.Duration, func([]hls.RecentSegment) bool) (hls.RecentSegments, error) {
+	return hls.RecentSegments{Segments: []hls.RecentSegment{{}}}, nil
 }
 
 func (startIndex) FindEarlierAudio(context.Context, string, protocol.Offset) (start, end protocol.Offset, err error) {
@@ -172,9 +172,7 @@ func (startIndex) FindEarlierAudio(context.Context, string, protocol.Offset) (st
 func readLivePlaylist(t *testing.T, chunks []protocol.Chunk, inspect func(*feed.Budget)) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		log, budget := &chunkLog{chunks: chunks}, &feed.Budget{MaxBytes: math.MaxInt64}
-		hub := newHub(log, budget)
-		defer hub.Wait()
-		service := llhls.NewService(llhls.Config{Hub: hub, Budget: budget, Log: log, Index: startIndex{}})
+		service := llhls.NewService(llhls.Config{OpenBroadcast: log.openBroadcast, Budget: budget, Log: log, Index: startIndex{}})
 		defer service.Close()
 		_, _ = service.GetPlaylist(t.Context(), "odd", nil) // It opens the window, which may not have reached the odd part.
 		synctest.Wait()

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/covey-live/baton/internal/media/hls"
-	"github.com/covey-live/baton/internal/media/llhls"
 	"github.com/covey-live/baton/internal/node/api"
 	"github.com/covey-live/baton/internal/node/ingestserver"
 	"github.com/covey-live/baton/internal/node/logreader"
@@ -41,11 +40,9 @@ func (n *node) startAPI() error {
 	n.startTask(n.followMemberState)
 	reader := logreader.New(n.loop, n.engine.Reads)
 	n.credentials.keyring.GetTime = n.getClusterTime
-	outputs := playout.New(reader, n.credentials.keyring, n.logger, n.registry)
-	n.addCleanup(outputs.Wait)
 	playlists := hls.NewService(reader)
-	livePlaylists := llhls.NewService(llhls.Config{Hub: outputs.Hub, Budget: outputs.Budget, Log: reader, Index: playlists})
-	n.addCleanup(livePlaylists.Close)
+	outputs := playout.New(reader, playlists, n.credentials.keyring, n.logger, n.registry)
+	n.addCleanup(outputs.Close)
 	ingestServer := &ingestserver.Server{
 		Loop: n.loop, Engine: n.engine, Keyring: n.credentials.keyring, Publisher: n.publisher, ForwardedForSources: forwardedForSources,
 	}
@@ -58,7 +55,7 @@ func (n *node) startAPI() error {
 		Revocations:        n.revocations,
 		Reader:             reader,
 		HLS:                playlists,
-		LiveHLS:            livePlaylists,
+		LiveHLS:            outputs.Playlists,
 		Gatherer:           n.registry,
 		HasMetricsListener: n.settings.Metrics.Listen != "",
 		CredentialOrigins:  n.settings.Client.CredentialOrigins,

@@ -37,13 +37,22 @@ A node without any format now declares a track of stereo at 48 kHz, since hls.js
 
 **Tests.** `TestPauseOfTheAudioLeavesNoGapInItsTrack`, `TestNodeThatFindsTheAudioTrimmedServesTheFilesOfAnother`, `TestBrowserPlaysLivePlaylistThroughAnAudioPause`.
 
-## Open: the segment after a wrong guess
+## The segment after a wrong guess
 
-A node that has assumed another format omits the resumed audio until the next keyframe. That segment then starts with 0.9 s of silence, which other nodes do not need. Its name has the
-same format and another hash, so each replies 503 to the other's. Equal bytes would leave a gap on the first node. `TestKnownIssueNodesDifferAfterAnAssumedAudioFormat` shows it.
+A node that had assumed another format omitted the resumed audio until the next keyframe, and its silence was 0.9 s behind. The next segment then had another hash than on other nodes, and each replied 503 to the other's.
+Since parts are [cut by media time](../live-playlist-from-the-log.md), silence ends with its segment, and the state counts frames of any format. The test is `TestNodesAgreeAfterAnAssumedAudioFormat`.
 
-## Open: a pause of the video
+The wait for the first audio of a timeline is now 4 s, so PES packets of 2.5 s lose no frame (`TestSilenceReplacesNoAudioThatKeepsArriving`). A published part still cannot take audio that ends a pause late.
 
-No picture repeats the last one without transcoding, so `index.m3u8` repeats all frames since the keyframe, up to 4 MiB, in each segment. In each part that would be 20 MiB/s.
-Once per segment, the parts of a pause last 4 s, and the player falls that far behind. It also needs new times for the frames that the encoder has held, and a history
-that reaches the previous keyframe. None of this was built. `TestKnownIssuePauseOfTheVideoLeavesAGapInItsTrack` shows the gap.
+## A pause of the video
+
+No picture repeats the last one without transcoding, so `index.m3u8` repeats all pictures since the keyframe, up to 4 MiB. In each part that would be 20 MiB/s.
+`live.m3u8` gives the last picture a duration of 2.5 s, continues with parts of audio, and repeats the pictures every 2.5 s and at each segment. A node that starts in the pause reads back to the keyframe.
+In a pause of 16 s, hls.js in Chromium stalled once for about 1.5 s, where it had stalled until the video continued. A player that joined in the pause played too.
+
+| Option | Result |
+|---|---|
+| Detect the pause by audio beyond the usual batch | Sporadic pictures make the pause itself the usual batch. Excluding it made the state depend on where a node started. |
+| **1.2 s of audio, and 3.7 s before a repetition (kept)** | A false pause only moves pictures to a later part. |
+
+**Test.** `TestPauseOfTheVideoLeavesNoGapInItsTrack`. **Cost.** Up to two copies of a GOP per 4 s of a pause, and one GOP of memory per stream. An open or larger GOP is K1940.

@@ -2,26 +2,31 @@ package hls
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/covey-live/baton/protocol"
 )
 
-// minRecentSegments are an incomplete segment, a complete one, and one that supplies the state of the audio at its start.
-const minRecentSegments = 3
+// lookbackTimeout limits the wait for segments that ListRecentSegments can do without, as in an outage of the archive.
+const lookbackTimeout = 2 * time.Second
+
+// RecentSegment is the start of a segment.
+type RecentSegment struct {
+	// Mark is the header of its first chunk.
+	Mark protocol.ChunkHeader
+	Sequence
+}
 
 // RecentSegments is a suffix of the segments of the latest broadcast. The last may be incomplete.
 type RecentSegments struct {
-	Segments []Segment
-	// HasFirst reports that no retained segment of the broadcast precedes Segments.
-	HasFirst        bool
+	Segments        []RecentSegment
 	CommittedOffset protocol.Offset
+	IsEnded         bool
 }
 
-// ListRecentSegments returns the segments that start at or after offset, and those of minDuration before them.
-// It returns at least minRecentSegments if the broadcast has them.
-func (s *Service) ListRecentSegments(ctx context.Context, stream string, offset protocol.Offset, minDuration time.Duration) (RecentSegments, error) {
+// ListRecentSegments extends the suffix until isComplete accepts it, or it has every retained segment. If an
+// extension fails, it returns a shorter suffix that has minDuration.
+func (s *Service) ListRecentSegments(ctx context.Context, stream string, minDuration time.Duration, isComplete func([]RecentSegment) bool) (RecentSegments, error) {
 	snapshot, err := s.resolveSnapshot(ctx, stream)
 	if err != nil {
 		return RecentSegments{}, err
@@ -31,24 +36,36 @@ func (s *Service) ListRecentSegments(ctx context.Context, stream string, offset 
 	if err != nil {
 		return RecentSegments{}, err
 	}
-	// The extension may fail far before the segments that are needed, as in an outage of the archive.
+	lookbackCtx, cancel := context.WithTimeout(ctx, lookbackTimeout)
+	defer cancel()
 	for source.parts = []index{last}; ; {
-		segments := slices.DeleteFunc(slices.Collect(splitSegments(source.parts, true)), func(segment Segment) bool { return segment.Start < source.start })
-		first, duration := len(segments), time.Duration(0)
-		for first > 0 && (duration < minDuration || len(segments)-first < minRecentSegments) {
-			first--
-			if segments[first].Start < offset {
-				duration += segments[first].Duration
-			}
-		}
-		if first > 0 || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments {
-			return RecentSegments{segments[first:], first == 0, snapshot.CommittedOffset}, nil
+		segments, duration := source.listRecentSegments()
+		if isComplete(segments) || source.hasAllSegments() || len(source.parts) >= maxLiveLogSegments || (err != nil && duration >= minDuration) {
+			return RecentSegments{segments, snapshot.CommittedOffset, snapshot.Record.HasEnded()}, nil
 		}
 		if err != nil {
 			return RecentSegments{}, err
 		}
+		if duration >= minDuration {
+			ctx = lookbackCtx
+		}
 		source.parts, err = s.indexer.extendBackward(ctx, snapshot, source.parts, source.start, min(4*len(source.parts), maxLiveLogSegments))
 	}
+}
+
+func (s *playlistSource) listRecentSegments() (segments []RecentSegment, duration time.Duration) {
+	marks := map[protocol.Offset]protocol.ChunkHeader{}
+	for _, part := range s.parts {
+		for _, mark := range part.marks {
+			marks[mark.Offset] = mark
+		}
+	}
+	for segment := range splitSegments(s.parts, true) {
+		if segment.Start >= s.start {
+			segments, duration = append(segments, RecentSegment{marks[segment.Start], segment.Sequence}), duration+segment.Duration
+		}
+	}
+	return segments, duration
 }
 
 // FindEarlierAudio returns the range of an earlier segment with the audio track that the segment at offset lacks.

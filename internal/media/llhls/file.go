@@ -73,7 +73,7 @@ func (f File) GetScope() string {
 
 // describeFile returns the part with index number, or the segment of number parts.
 func (s segment) describeFile(kind FileKind, number int) File {
-	return File{Kind: kind, Audio: s.init.audio, Hash: s.stateHash, Offset: s.mark.Offset, Number: number}
+	return File{Kind: kind, Audio: s.init.audio, Hash: s.stateHash, Offset: s.Mark.Offset, Number: number}
 }
 
 // availability is the result of the search for a file in a playlist.
@@ -84,18 +84,18 @@ const (
 	fileAbsent
 	// filePending means that a later playlist may have the file.
 	filePending
-	// fileHasOtherAudio and fileHasOtherState mean that a node with other frames before its segment has listed the file.
+	// fileHasOtherAudio and fileHasOtherState mean that a node with other frames before its segment, or of another release, has listed the file.
 	fileHasOtherAudio
 	fileHasOtherState
 )
 
 // findFile returns the pieces of file if the result is fileFound.
 func (p *Playlist) findFile(file File) (pieces [][]byte, result availability) {
-	for _, listed := range p.segments {
+	for _, listed := range p.served {
 		switch {
 		case file.Kind == InitFile && listed.init.name == file.Hash:
 			return [][]byte{listed.init.data}, fileFound
-		case file.Kind == InitFile || listed.mark.Offset != file.Offset:
+		case file.Kind == InitFile || listed.Mark.Offset != file.Offset:
 		case listed.init.audio != file.Audio:
 			return nil, fileHasOtherAudio
 		case listed.stateHash != file.Hash:
@@ -104,7 +104,9 @@ func (p *Playlist) findFile(file File) (pieces [][]byte, result availability) {
 			return [][]byte{listed.parts[file.Number].data}, fileFound
 		case file.Kind == SegmentFile && file.Number <= len(listed.parts):
 			for _, next := range listed.parts[:file.Number] {
-				pieces = append(pieces, next.data)
+				if !next.isEmpty {
+					pieces = append(pieces, next.data)
+				}
 			}
 			return pieces, fileFound
 		case listed.isComplete:
@@ -113,12 +115,12 @@ func (p *Playlist) findFile(file File) (pieces [][]byte, result availability) {
 			return nil, filePending
 		}
 	}
-	if !p.isEnded && (file.Kind == InitFile || len(p.segments) == 0 || file.Offset > p.segments[len(p.segments)-1].mark.Offset) {
+	if !p.isEnded && (file.Kind == InitFile || file.Offset > p.getLastSegment().Mark.Offset) {
 		return nil, filePending // Another node may have listed it a moment before this one has it.
 	}
 	return nil, fileAbsent
 }
 
 func (p *Playlist) hasAudio(name AudioName) bool {
-	return slices.ContainsFunc(p.segments, func(listed segment) bool { return listed.init.audio == name })
+	return slices.ContainsFunc(p.served, func(listed segment) bool { return listed.init.audio == name })
 }

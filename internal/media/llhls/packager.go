@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,20 +16,10 @@ import (
 )
 
 const (
-	// partTargetTicks holds a whole number of frames, 200 to 209 ms, at every usual frame rate.
-	partTargetTicks = mpegts.ClockRate * 21 / 100
-	// The times after a discontinuity lie above all those before it, because ffmpeg discards a fragment
-	// that steps back. The cycle keeps them exact in the floating-point seconds of a browser.
-	timelineDistanceTicks, timelineCycleLength = 60 * 60 * 60 * mpegts.ClockRate, 4096
-	// maxPartBytes exceeds a part at 1 Gbit/s. Its encoding takes twice as much again.
-	maxPartBytes = 32 << 20
-	// maxWindowParts last 14 minutes, and take about 1 MB in a playlist.
-	maxWindowParts = 4096
-)
-
-var (
-	errPartTooLarge = protocol.Errorf(protocol.CodeBadRequest, "the frames of one part of live.m3u8, which is 0.2 s of the stream, take more than %d bytes", maxPartBytes)
-	errTooManyParts = protocol.Errorf(protocol.CodeBadRequest, "a segment of live.m3u8 has more than %d parts; shorten the keyframe interval", maxWindowParts)
+	// packagingVersion is part of each stateHash. It must change with any release that changes the bytes of a part, since caches keep those.
+	packagingVersion = 5
+	// retiredPartCount is how many parts a segment outlasts its listing, for the viewers of a node that is behind this one.
+	retiredPartCount = 5
 )
 
 // initSegment is immutable. Its name is a hash of its data.
@@ -38,79 +29,128 @@ type initSegment struct {
 	data  []byte
 }
 
-type part struct {
-	data          []byte
-	duration      time.Duration
-	isIndependent bool
-}
-
 // segment is a value: a copy is not affected by later parts.
 type segment struct {
-	hls.Sequence
-	// mark is the header of its first chunk.
-	mark protocol.ChunkHeader
+	hls.RecentSegment
+	windowBounds
 	init *initSegment
 	// stateHash identifies all that its parts take from frames before the segment, which a node that
 	// starts later may lack. The name of each file includes it.
-	stateHash  string
-	parts      []part
-	duration   time.Duration
-	byteCount  int
-	isComplete bool
+	stateHash string
+	// omittedTracks names those of the segment before it that no part carries.
+	omittedTracks string
+	parts         []part
+	duration      time.Duration
+	byteCount     int
+	isComplete    bool
 }
 
-// packager cuts frames into segments and parts. It does no I/O, and reads no clock.
+// pendingSegment has the frames of a segment that are in no part yet.
+type pendingSegment struct {
+	hls.RecentSegment
+	// frames are those of the main track. firstAudio is the first other frame that has arrived after Mark.
+	frames     []*demux.Frame
+	firstAudio *demux.Frame
+	// cutTicks is the start of its next part, if hasStart.
+	startTicks, cutTicks, endTicks int64
+	hasStart, hasEnd, isListed     bool
+}
+
+// timeline is the state of a packager that ends at a discontinuity.
+type timeline struct {
+	audio audioQueue
+	// lastMain is the last frame of the main track, or nil, and stepTicks its distance from the one before.
+	lastMain  *demux.Frame
+	stepTicks int64
+	// burstEndTicks is the end of the last burst, if hasBurst.
+	burstEndTicks int64
+	hasBurst      bool
+	// recentBytes is the memory of the frames that have arrived since the main track was at recentTicks.
+	recentTicks int64
+	recentBytes int
+}
+
+// packager cuts frames into segments and parts, both tracks by media time. It does no I/O, and reads no clock.
 type packager struct {
-	// first is the segment at which it starts.
-	first hls.Segment
+	// first is the segment at which it starts. tracker has those before it.
+	first   hls.RecentSegment
+	tracker boundsTracker
 	// chargePart, if not nil, follows each new part, since one frame can release many. It may call trimSegments.
 	chargePart func() error
-	// segments has the segments whose initialization segment is known. Only the last may be incomplete.
+	// segments has the segments whose initialization segment is known. Only the last may be incomplete, and is then the first of pending.
 	segments []segment
-	// formats belongs to the last of segments, and latestFormats to the last frames.
-	formats, latestFormats mp4.Formats
-	silence                silenceFiller
-
+	pending  []*pendingSegment
+	// formats belongs to the last of segments, and latestAudio to the last frame.
+	formats     mp4.Formats
+	latestAudio *demux.Format
 	// sequence belongs to the last mark.
 	sequence hls.Sequence
-	// next, if not nil, is the segment that has started, and nextFrames are its frames.
-	next       *segment
-	nextFrames []*demux.Frame
-	// hasNextMain is set once nextFrames has a frame of the main track. awaitsAudio is set in the first
-	// segment of a timeline, until the format of its audio is known.
-	hasNextMain, awaitsAudio bool
-
-	// partFrames are those of the open part. firstMain and lastMain are nil until it has one of the main track.
-	partFrames          []*demux.Frame
-	firstMain, lastMain *demux.Frame
-	stepTicks           int64
-	// nextBytes is the memory of nextFrames, and partBytes that of partFrames.
-	nextBytes, partBytes int
-	err                  error
+	// hasVideo reports that the program of the last frame declares video. lacksVideo is set if the last of segments has none, although it does.
+	hasVideo, lacksVideo bool
+	// awaitsAudio is set at the start of a timeline, until the format of its audio is known or the audio has paused.
+	awaitsAudio bool
+	// videoFormat is that of the last segment of the session with a picture.
+	videoFormat *demux.Format
+	group       pictureGroup
+	// omitted has the frames since the start of the last of segments.
+	omitted demux.OmittedTracks
+	timeline
+	// mainBytes is the memory of the frames of pending.
+	mainBytes int
+	err       error
 }
 
+// newPackager returns a packager that starts at the last of segments.
+func newPackager(segments []hls.RecentSegment) *packager {
+	last := len(segments) - 1
+	p := &packager{first: segments[last]}
+	for _, earlier := range segments[max(last-maxLookbackSegments, 0):last] {
+		p.tracker.addSegment(earlier)
+	}
+	return p
+}
+
+func startsSegment(mark protocol.ChunkHeader) bool {
+	return mark.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0
+}
+
+// addFrame may modify frame.
 func (p *packager) addFrame(frame *demux.Frame) error {
 	for _, mark := range frame.Marks {
 		p.addMark(mark)
 	}
 	isCarried, err := mp4.CheckFrame(frame)
-	if err != nil {
-		return err
+	if err != nil || p.err != nil || len(p.pending) == 0 {
+		return cmp.Or(p.err, err)
 	}
-	if frame.TrackIndex == demux.FirstAudioTrack || len(frame.Entries) <= demux.FirstAudioTrack {
+	p.hasVideo = frame.HasVideo()
+	if isCarried && frame.TrackIndex == demux.FirstAudioTrack {
+		p.latestAudio = frame.Format
+	}
+	switch open := p.pending[len(p.pending)-1]; {
+	case !isCarried:
+		p.omitted.AddFrame(frame)
+	case frame.TrackIndex == demux.VideoTrack:
+		storedTicks := frame.DecodeTicks
+		p.endVideoPause(frame)
+		p.group.addPicture(frame, !open.hasStart)
+		p.queueMainFrame(open, frame)
+		p.audio.addPicture(storedTicks)
+	case frame.IsMainTrack():
+		_ = p.audio.grid.AlignFrame(*frame, func(aligned demux.Frame) error { // p.err has each failure.
+			p.queueMainFrame(open, &aligned)
+			return nil
+		})
+	default:
+		if queued := p.audio.addFrame(frame); queued != nil {
+			open.firstAudio = cmp.Or(open.firstAudio, queued)
+			p.fillVideoPause(open, queued)
+		}
+	}
+	if frame.TrackIndex == demux.FirstAudioTrack || len(frame.Entries) <= demux.FirstAudioTrack || p.audio.hasPaused() {
 		p.awaitsAudio = false
 	}
-	switch {
-	case !isCarried:
-	case p.next != nil:
-		p.addFrameToNext(frame)
-	case p.isOpen():
-		p.latestFormats[frame.TrackIndex] = frame.Format
-		p.addFrameToPart(frame)
-	}
-	if p.next != nil && p.hasNextMain && !p.awaitsAudio {
-		p.openNext()
-	}
+	p.closeParts(false)
 	return p.err
 }
 
@@ -118,150 +158,143 @@ func (p *packager) addFrame(frame *demux.Frame) error {
 func (p *packager) adoptAudioFormat(frame *demux.Frame) {
 	isCarried, _ := mp4.CheckFrame(frame) // addFrame reports a main track that is not carried.
 	if isCarried && frame.TrackIndex == demux.FirstAudioTrack {
-		p.latestFormats[frame.TrackIndex] = frame.Format
+		p.latestAudio = frame.Format
 	}
-}
-
-func (p *packager) isOpen() bool {
-	return len(p.segments) > 0 && !p.segments[len(p.segments)-1].isComplete
 }
 
 // addMark numbers the segments as package hls does.
 func (p *packager) addMark(mark protocol.ChunkHeader) {
-	if mark.Offset < p.first.Start {
+	if mark.Offset < p.first.Mark.Offset || p.err != nil {
 		return
 	}
-	isFirst, isDiscontinuity := mark.Offset == p.first.Start, mark.Flags&protocol.FlagDiscontinuity != 0
-	p.openNext()
+	isFirst, isDiscontinuity := mark.Offset == p.first.Mark.Offset, mark.Flags&protocol.FlagDiscontinuity != 0
+	if isStarted := p.startAtAudio(); isDiscontinuity || !isStarted {
+		p.flushSegments()
+	}
 	if isDiscontinuity {
-		p.closeSegment(nil)
 		p.sequence.Discontinuity++
-		p.silence = silenceFiller{}
 	}
-	p.awaitsAudio = isFirst || isDiscontinuity || (p.awaitsAudio && !p.isOpen())
+	p.awaitsAudio = p.awaitsAudio || isFirst || isDiscontinuity
 	if isDiscontinuity && mark.Flags&protocol.FlagSplit == 0 {
-		p.latestFormats = mp4.Formats{}
+		p.videoFormat, p.latestAudio, p.group = nil, nil, pictureGroup{}
 	}
-	if mark.Flags&(protocol.FlagKeyframe|protocol.FlagSplit) != 0 {
+	if startsSegment(mark) {
 		p.sequence.Media++
 		if isFirst {
 			p.sequence = p.first.Sequence
 		}
-		p.next, p.hasNextMain = &segment{Sequence: p.sequence, mark: mark}, false
+		p.pending = append(p.pending, &pendingSegment{RecentSegment: hls.RecentSegment{Mark: mark, Sequence: p.sequence}})
 	}
 }
 
-func (p *packager) addFrameToNext(frame *demux.Frame) {
-	if frame.IsMainTrack() && !p.hasNextMain {
-		p.closeSegment(frame)
+// startAtAudio gives a last segment without a frame of the main track the time of its audio. It reports whether that segment has a start.
+func (p *packager) startAtAudio() (isStarted bool) {
+	if len(p.pending) == 0 {
+		return false
 	}
-	if !frame.IsMainTrack() || !p.hasNextMain {
-		p.latestFormats[frame.TrackIndex] = frame.Format
+	open := p.pending[len(p.pending)-1]
+	if !open.hasStart && open.firstAudio != nil {
+		p.startSegment(open.firstAudio.DecodeTicks)
 	}
-	p.hasNextMain = p.hasNextMain || frame.IsMainTrack()
-	p.nextFrames, p.nextBytes = append(p.nextFrames, frame), p.nextBytes+frame.CountHeldBytes()
+	return open.hasStart
 }
 
-// openNext makes next the open segment. One without frames is listed without parts, so that the numbers stay consecutive.
-func (p *packager) openNext() {
-	if p.next == nil {
-		return
+func (p *packager) queueMainFrame(open *pendingSegment, frame *demux.Frame) {
+	if !open.hasStart {
+		p.startSegment(frame.DecodeTicks)
 	}
-	p.closeSegment(nil)
-	videoIndex := slices.IndexFunc(p.nextFrames, func(frame *demux.Frame) bool { return frame.TrackIndex == demux.VideoTrack })
-	if videoIndex >= 0 && p.latestFormats[demux.FirstAudioTrack] == nil {
-		p.latestFormats[demux.FirstAudioTrack] = guessAudioFormat(p.nextFrames[videoIndex])
+	if p.lastMain != nil {
+		p.stepTicks = max(frame.DecodeTicks-p.lastMain.DecodeTicks, 0)
 	}
-	if len(p.segments) > 0 && p.formats == p.latestFormats {
-		p.next.init = p.segments[len(p.segments)-1].init
-	} else {
-		p.formats = p.latestFormats
-		data, err := p.formats.EncodeInit()
-		p.next.init, p.err = &initSegment{computeHash(data), getAudioName(p.formats[demux.FirstAudioTrack]), data}, cmp.Or(p.err, err)
+	if p.lastMain == nil || frame.DecodeTicks >= p.recentTicks+partTargetTicks {
+		p.recentTicks, p.recentBytes = frame.DecodeTicks, 0
 	}
-	if videoIndex >= 0 && !p.silence.hasStarted && p.formats[demux.FirstAudioTrack] != nil {
-		hasAudio := slices.ContainsFunc(p.nextFrames, func(frame *demux.Frame) bool {
-			return frame.TrackIndex == demux.FirstAudioTrack && p.formats.CanDecode(frame)
-		})
-		p.silence.start(p.nextFrames[videoIndex].DecodeTicks, hasAudio)
+	open.frames, p.lastMain = append(open.frames, frame), frame
+	p.mainBytes, p.recentBytes = p.mainBytes+frame.CountHeldBytes(), p.recentBytes+frame.CountHeldBytes()
+	if p.recentBytes > maxPartBytes {
+		p.err = cmp.Or(p.err, errPartTooLarge)
 	}
-	p.next.stateHash = computeHash(append(p.formats.DescribeTracks(), p.silence.describeState()...))
-	frames := p.nextFrames
-	p.segments, p.next, p.nextFrames = append(p.segments, *p.next), nil, nil
-	for index, frame := range frames {
-		frames[index], p.nextBytes = nil, p.nextBytes-frame.CountHeldBytes()
-		if p.err == nil {
-			p.addFrameToPart(frame)
+}
+
+// startSegment starts the last of pending at ticks, and ends the one before it there.
+func (p *packager) startSegment(ticks int64) {
+	last := len(p.pending) - 1
+	open := p.pending[last]
+	if last > 0 {
+		previous := p.pending[last-1]
+		latestTicks := previous.cutTicks
+		if p.lastMain != nil {
+			latestTicks = p.lastMain.DecodeTicks
+		}
+		if ticks < latestTicks || ticks > max(latestTicks, previous.cutTicks)+mpegts.MaxPauseTicks { // The publisher has not marked this jump.
+			p.pending = p.pending[:last]
+			p.flushSegments()
+			p.pending = []*pendingSegment{open}
+		} else {
+			ticks = max(ticks, previous.cutTicks)
+			previous.endTicks, previous.hasEnd = ticks, true
 		}
 	}
+	open.startTicks, open.cutTicks, open.hasStart = ticks, ticks, true
+}
+
+// flushSegments completes the pending segments, and ends the timeline. A segment without frames
+// is listed without parts, so that the numbers stay consecutive.
+func (p *packager) flushSegments() {
+	for _, pending := range p.pending {
+		if pending.hasStart && !pending.hasEnd {
+			pending.endTicks = pending.cutTicks
+			if p.lastMain != nil && p.lastMain.TrackIndex == demux.VideoTrack {
+				pending.endTicks = max(pending.endTicks, p.lastMain.DecodeTicks+min(max(p.stepTicks, 1), partTargetTicks))
+			} else if p.lastMain != nil {
+				pending.endTicks = max(pending.endTicks, getEndTicks(p.lastMain))
+			}
+			if audioTicks := p.audio.getLastEndTicks(); audioTicks <= pending.endTicks+mpegts.MaxPauseTicks {
+				pending.endTicks = max(pending.endTicks, audioTicks)
+			}
+		}
+		pending.hasStart, pending.hasEnd = true, true
+	}
+	p.closeParts(true)
+	p.pending, p.timeline = nil, timeline{}
+}
+
+// listSegment appends next, the first of pending, to segments.
+func (p *packager) listSegment(next *pendingSegment) {
+	formats := mp4.Formats{demux.FirstAudioTrack: p.latestAudio}
+	if len(p.audio.frames) > 0 {
+		formats[demux.FirstAudioTrack] = p.audio.frames[0].Format
+	}
+	if len(next.frames) > 0 && next.frames[0].TrackIndex == demux.VideoTrack {
+		p.videoFormat = next.frames[0].Format
+		p.latestAudio = cmp.Or(p.latestAudio, guessAudioFormat(next.frames[0]))
+		formats[demux.FirstAudioTrack] = cmp.Or(formats[demux.FirstAudioTrack], p.latestAudio)
+	} else if len(next.frames) > 0 {
+		formats[demux.FirstAudioTrack] = next.frames[0].Format
+	}
+	formats[demux.VideoTrack] = p.videoFormat
+	if p.lacksVideo && p.videoFormat != nil { // hls.js would start without the video track, and stop at it.
+		p.tracker.bounds.start = next.Mark.Offset
+	}
+	listed := segment{RecentSegment: next.RecentSegment, windowBounds: p.tracker.addSegment(next.RecentSegment), omittedTracks: p.omitted.String()}
+	p.omitted = demux.OmittedTracks{}
+	if len(p.segments) > 0 && p.formats == formats {
+		listed.init = p.segments[len(p.segments)-1].init
+	} else {
+		data, err := formats.EncodeInit()
+		listed.init, p.err = &initSegment{computeHash(data), getAudioName(formats[demux.FirstAudioTrack]), data}, cmp.Or(p.err, err)
+	}
+	state := fmt.Append(formats.DescribeTracks(), packagingVersion, next.startTicks, len(next.frames), len(p.group.pictures))
+	if formats[demux.FirstAudioTrack] != nil {
+		state = append(state, p.audio.describeState(next.startTicks)...)
+	}
+	listed.stateHash = computeHash(state)
+	p.segments, p.formats, p.lacksVideo, next.isListed = append(p.segments, listed), formats, p.hasVideo && p.videoFormat == nil, true
 }
 
 func computeHash(data []byte) string {
 	hash := sha256.Sum256(data)
 	return hex.EncodeToString(hash[:8])
-}
-
-// addFrameToPart starts a part with frame if the open one would exceed partTargetTicks with it.
-func (p *packager) addFrameToPart(frame *demux.Frame) {
-	if frame.IsMainTrack() {
-		if p.lastMain != nil {
-			p.stepTicks = max(frame.DecodeTicks-p.lastMain.DecodeTicks, 0)
-		}
-		if p.firstMain != nil && frame.DecodeTicks-p.firstMain.DecodeTicks+p.stepTicks > partTargetTicks {
-			p.closePart(frame.DecodeTicks)
-		}
-		if p.firstMain == nil {
-			p.firstMain = frame
-		}
-		p.lastMain = frame
-	}
-	p.partFrames, p.partBytes = append(p.partFrames, frame), p.partBytes+frame.CountHeldBytes()
-	if p.partBytes > maxPartBytes {
-		p.err = cmp.Or(p.err, errPartTooLarge)
-	}
-}
-
-// closeSegment completes the open segment, if there is one. successor is the next frame of the main track, or nil if that is unknown.
-func (p *packager) closeSegment(successor *demux.Frame) {
-	if !p.isOpen() {
-		return
-	}
-	switch {
-	case p.lastMain != nil && successor != nil && successor.DecodeTicks > p.lastMain.DecodeTicks:
-		p.closePart(successor.DecodeTicks)
-	case p.lastMain != nil:
-		p.closePart(p.lastMain.DecodeTicks + max(p.lastMain.DurationTicks, min(p.stepTicks, partTargetTicks)))
-	case len(p.partFrames) > 0:
-		last := p.partFrames[len(p.partFrames)-1]
-		p.firstMain = p.partFrames[0]
-		p.closePart(last.DecodeTicks + last.DurationTicks)
-	}
-	p.segments[len(p.segments)-1].isComplete, p.stepTicks = true, 0
-}
-
-func (p *packager) closePart(endTicks int64) {
-	const partNumberBits = 9 // A segment has at most 60 s, or 300 parts.
-	open := &p.segments[len(p.segments)-1]
-	frames := p.partFrames
-	if p.silence.hasStarted {
-		frames = slices.DeleteFunc(slices.Clone(frames), func(frame *demux.Frame) bool { return !p.formats.CanDecode(frame) })
-		// One picture with a wrong timestamp is at only one end of the part.
-		frames = p.silence.fillPart(frames, p.formats[demux.FirstAudioTrack], min(endTicks, p.firstMain.DecodeTicks+partTargetTicks))
-	}
-	data, err := p.formats.EncodeFragment(mp4.Fragment{
-		SequenceNumber: uint32(open.Media<<partNumberBits) + uint32(len(open.parts)) + 1,
-		Frames:         frames, EndTicks: endTicks, ShiftTicks: int64(1+open.Discontinuity%timelineCycleLength) * timelineDistanceTicks,
-	})
-	p.err = cmp.Or(p.err, err)
-	added := part{slices.Clone(data), max(mpegts.ConvertTicks(endTicks-p.firstMain.DecodeTicks), time.Millisecond), p.firstMain.IsJoinPoint()}
-	open.parts, open.duration, open.byteCount = append(open.parts, added), open.duration+added.duration, open.byteCount+len(data)
-	p.partFrames, p.partBytes, p.firstMain, p.lastMain = nil, 0, nil, nil
-	if len(open.parts) > maxWindowParts {
-		p.err = cmp.Or(p.err, errTooManyParts)
-	}
-	if p.err == nil && p.chargePart != nil {
-		p.err = p.chargePart()
-	}
 }
 
 // listLiveSegments returns a copy of segments. Until the timeline after a discontinuity has a part, it has the state
@@ -276,7 +309,7 @@ func (p *packager) listLiveSegments() []segment {
 		if last.Discontinuity == p.sequence.Discontinuity {
 			break
 		}
-		// The last part is the one that the discontinuity closed, so the preload hint stays valid.
+		// The last part is one that the discontinuity closed, so the preload hint stays valid.
 		partCount := len(last.parts) - 1
 		last.parts, last.duration, last.isComplete = last.parts[:partCount], last.duration-last.parts[partCount].duration, false
 		return append(segments[:index], last)
@@ -284,35 +317,34 @@ func (p *packager) listLiveSegments() []segment {
 	return segments
 }
 
-// finish completes the last segment. Unless the end is final, it omits the open part, which a backlog may still extend.
+// finish completes the last segment. Unless the end is final, it omits the pending frames, whose parts a backlog may still extend.
 func (p *packager) finish(isFinal bool) {
 	if isFinal {
-		p.openNext()
-	} else {
-		p.partFrames, p.partBytes, p.firstMain, p.lastMain = nil, 0, nil, nil
+		p.startAtAudio()
+		p.flushSegments()
+	} else if len(p.segments) > 0 {
+		p.segments[len(p.segments)-1].isComplete = true
 	}
-	p.closeSegment(nil)
 }
 
-// trimSegments keeps windowDuration and three times the longest segment, within the limits of a window.
+// trimSegments removes the segments that no playlist lists any more, and those beyond the limits of a window.
 // It returns the bytes that the packager holds.
 func (p *packager) trimSegments() (byteCount int) {
-	var completeDuration time.Duration
+	var start protocol.Offset
 	var partCount, trimmedCount int
-	for _, kept := range p.segments {
+	for index, kept := range p.segments {
 		byteCount, partCount = byteCount+kept.byteCount, partCount+len(kept.parts)
-		if kept.isComplete {
-			completeDuration += kept.duration
+		if len(kept.parts) > retiredPartCount || (index+1 < len(p.segments) && len(p.segments[index+1].parts) > 0) {
+			start = kept.start
 		}
 	}
-	minDuration := max(windowDuration, 3*computeTargetDuration(p.segments))
 	for ; trimmedCount < len(p.segments)-1; trimmedCount++ {
 		first := &p.segments[trimmedCount]
-		if completeDuration-first.duration < minDuration && byteCount <= maxWindowBytes && partCount <= maxWindowParts && len(p.segments)-trimmedCount <= maxWindowSegments {
+		if first.Mark.Offset >= start && byteCount <= maxWindowBytes && partCount <= maxWindowParts && len(p.segments)-trimmedCount <= maxWindowSegments+1 {
 			break
 		}
-		completeDuration, byteCount, partCount = completeDuration-first.duration, byteCount-first.byteCount, partCount-len(first.parts)
+		byteCount, partCount = byteCount-first.byteCount, partCount-len(first.parts)
 	}
 	p.segments = slices.Delete(p.segments, 0, trimmedCount)
-	return byteCount + p.nextBytes + p.partBytes
+	return byteCount + p.mainBytes + p.audio.byteCount + p.group.heldBytes
 }

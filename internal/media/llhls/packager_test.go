@@ -2,7 +2,6 @@ package llhls
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,7 +18,7 @@ import (
 )
 
 func packageChunks(t *testing.T, chunks []protocol.Chunk, sequence hls.Sequence) []segment {
-	return runPackager(t, &packager{first: hls.Segment{Start: chunks[0].Offset, Sequence: sequence}}, chunks)
+	return runPackager(t, newPackager([]hls.RecentSegment{{Mark: chunks[0].ChunkHeader, Sequence: sequence}}), chunks)
 }
 
 func runPackager(t *testing.T, p *packager, chunks []protocol.Chunk) []segment {
@@ -27,7 +26,7 @@ func runPackager(t *testing.T, p *packager, chunks []protocol.Chunk) []segment {
 		require.NoError(t, p.addFrame(&frame))
 	}
 	p.finish(true)
-	require.Zero(t, p.nextBytes+p.partBytes)
+	require.Zero(t, p.mainBytes+p.audio.byteCount)
 	return p.segments
 }
 
@@ -51,11 +50,22 @@ func TestSegmentsHaveEveryFrameWhereverANodeStarts(t *testing.T) {
 					require.LessOrEqual(t, next.duration, mpegts.ConvertTicks(partTargetTicks))
 					file = append(file, next.data...)
 				}
-				start := slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Offset == listed.mark.Offset })
-				require.Equal(t, segments[index+1:], packageChunks(t, chunks[start:], listed.Sequence)[1:])
+				start := slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Offset == listed.Mark.Offset })
+				var duration time.Duration
+				for lateIndex, actual := range packageChunks(t, chunks[start:], listed.Sequence) {
+					if expected := segments[index+lateIndex]; duration >= mpegts.ConvertTicks(maxAudioIntervalTicks) {
+						require.Equal(t, []any{expected.describeFile(PartFile, 0), expected.init, expected.parts}, []any{actual.describeFile(PartFile, 0), actual.init, actual.parts})
+					}
+					duration += actual.duration.Round(time.Millisecond)
+				}
 			}
 			expected, actual := mediatest.HashDecodedFrames(t, input), mediatest.HashDecodedFrames(t, file)
-			require.Equal(t, expected[:min(len(expected), 2)], actual)
+			expected = expected[:min(len(expected), 2)]
+			if segments[len(segments)-1].Discontinuity > 0 { // Silence completes the first timeline, and changes the decoding of the next frame.
+				requireStoredAudio(t, chunks, segments)
+				expected, actual = expected[:1], actual[:1]
+			}
+			require.Equal(t, expected, actual)
 		})
 	}
 }
@@ -63,19 +73,19 @@ func TestSegmentsHaveEveryFrameWhereverANodeStarts(t *testing.T) {
 // A packager without an earlier audio format is that of a node which finds the earlier audio trimmed.
 func TestURLHasTheSameBytesWhereverANodeStarts(t *testing.T) {
 	testenv.SkipSlowTest(t)
-	fileNames := regexp.MustCompile(`(?:init|part|segment)-[^?]+`)
-	for _, name := range []string{"audio-pauses", "late-declared-audio", "late-undeclared-audio"} {
+	for _, name := range []string{"audio-pauses", "late-declared-audio", "late-undeclared-audio", "video-pauses"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			chunks := mediatest.SplitLog(t, mediatest.Samples[name].Encode(t))
+			chunks := mediatest.SplitLog(t, mediatest.Samples[name].Encode(t), mediatest.Samples["regular"].Encode(t))
 			var playlists []*Playlist
 			for _, listed := range packageChunks(t, chunks, hls.Sequence{}) {
-				start := slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Offset == listed.mark.Offset })
-				playlists = append(playlists, &Playlist{segments: packageChunks(t, chunks[start:], listed.Sequence), isEnded: true})
+				start := slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Offset == listed.Mark.Offset })
+				segments := packageChunks(t, chunks[start:], listed.Sequence)
+				playlists = append(playlists, &Playlist{segments: segments, served: segments, isEnded: true})
 			}
 			sharedCount := 0
 			for _, source := range playlists {
-				for _, fileName := range fileNames.FindAllString(string(source.encodeText(func(File, time.Time) string { return "signature" })), -1) {
+				for _, fileName := range fileNamePatternInText.FindAllString(formatPlaylist(source), -1) {
 					file, found := ParseFile(fileName)
 					require.True(t, found, fileName)
 					expected, _ := source.findFile(file)
@@ -96,7 +106,7 @@ func TestURLHasTheSameBytesWhereverANodeStarts(t *testing.T) {
 
 func TestPlaylistMarksANewSessionAndItsFormat(t *testing.T) {
 	segments := packageChunks(t, mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t), mediatest.Samples["video-only"].Encode(t)), hls.Sequence{Media: 7, Discontinuity: 2})
-	text := string((&Playlist{segments: segments, isEnded: true}).encodeText(func(File, time.Time) string { return "signature" }))
+	text := formatPlaylist(&Playlist{segments: segments, isEnded: true})
 	before, after, found := strings.Cut(text, "#EXT-X-DISCONTINUITY\n")
 	require.True(t, found, text)
 	require.Contains(t, before, "#EXT-X-MEDIA-SEQUENCE:7\n#EXT-X-DISCONTINUITY-SEQUENCE:2\n")
@@ -124,10 +134,17 @@ func TestSegmentBeforeADiscontinuityIsListedAsCompleteOnlyWithItsTag(t *testing.
 			}
 			previous = segments
 			if len(segments) >= 4 {
-				text := string((&Playlist{segments: segments}).encodeText(func(File, time.Time) string { return "signature" }))
+				text := formatPlaylist(&Playlist{segments: segments})
 				require.Equal(t, segments[3].isComplete, strings.Contains(text, "#EXT-X-DISCONTINUITY\n"), text)
 			}
 		}
 	}
 	require.Len(t, previous, 8)
+}
+
+func TestPlaylistNamesTheOmittedTracks(t *testing.T) {
+	for name, isOmitted := range map[string]bool{"regular": false, "two-audio-tracks": true} {
+		segments := packageChunks(t, mediatest.SplitLog(t, mediatest.Samples[name].Encode(t)), hls.Sequence{})
+		require.Equal(t, isOmitted, strings.Contains(formatPlaylist(&Playlist{segments: segments}), "\n# Omitted tracks: audio 2 (AAC)\n"), name)
+	}
 }

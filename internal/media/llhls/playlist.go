@@ -3,10 +3,12 @@ package llhls
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -18,8 +20,9 @@ const (
 
 // Playlist is the state of a stream's window. It is safe for concurrent use.
 type Playlist struct {
-	segments []segment
-	isEnded  bool
+	// segments are the listed ones. They are a suffix of served.
+	segments, served []segment
+	isEnded          bool
 	// texts maps a signerID to its latest signedText.
 	texts sync.Map
 }
@@ -32,9 +35,23 @@ type signedText struct {
 // Signer returns the query that authorizes the files with the kind and scope of file. listedAt is the time of their segment, or zero if that is unknown.
 type Signer func(file File, listedAt time.Time) (query string)
 
-func computeTargetDuration(segments []segment) time.Duration {
-	target := minTargetDuration
-	for _, listed := range segments {
+// newPlaylist lists the window of the last of segments, and serves those from servedOffset on.
+func newPlaylist(segments []segment, servedOffset protocol.Offset, isEnded bool) *Playlist {
+	selectFrom := func(start protocol.Offset) []segment {
+		return segments[sort.Search(len(segments), func(index int) bool { return segments[index].Mark.Offset >= start }):]
+	}
+	p := &Playlist{served: selectFrom(servedOffset), isEnded: isEnded}
+	if len(segments) > 0 {
+		p.segments = selectFrom(max(servedOffset, segments[len(segments)-1].start))
+	}
+	return p
+}
+
+func (p *Playlist) getLastSegment() *segment { return &p.segments[len(p.segments)-1] }
+
+func (p *Playlist) getTargetDuration() time.Duration {
+	target := max(minTargetDuration, p.getLastSegment().targetDuration)
+	for _, listed := range p.segments {
 		target = max(target, listed.duration.Round(time.Second))
 	}
 	return target
@@ -82,24 +99,25 @@ func (p *Playlist) GetText(signerID string, signedAt time.Time, sign Signer) []b
 	}
 }
 
-// encodeText lists the parts of the last three target durations.
+// encodeText lists the parts of a segment for three of the target durations that it has started with. They must
+// not return if the target rises, since hls.js then forgets which parts it has loaded.
 func (p *Playlist) encodeText(sign Signer) []byte {
-	target, partTarget, firstWithParts := computeTargetDuration(p.segments), mpegts.ConvertTicks(partTargetTicks), len(p.segments)
-	for duration := time.Duration(0); firstWithParts > 0 && duration < 3*target; {
+	target, partTarget, firstWithParts := p.getTargetDuration(), mpegts.ConvertTicks(partTargetTicks), len(p.segments)
+	for duration := time.Duration(0); firstWithParts > 0 && duration < 3*max(p.segments[firstWithParts-1].targetDuration, minTargetDuration); {
 		firstWithParts--
 		duration += p.segments[firstWithParts].duration
-		for _, listed := range p.segments[firstWithParts].parts {
-			partTarget = max(partTarget, listed.duration)
-		}
 	}
 	text := fmt.Appendf(make([]byte, 0, 8<<10), "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:%d\n"+
 		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.5f\n#EXT-X-PART-INF:PART-TARGET=%.5f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
 		target/time.Second, holdBackParts*partTarget.Seconds(), partTarget.Seconds(), p.segments[0].Media, p.segments[0].Discontinuity)
+	if omitted := p.getLastSegment().omittedTracks; omitted != "" {
+		text = fmt.Appendf(text, "# Omitted tracks: %s\n", omitted)
+	}
 	var initURL string
 	for index, listed := range p.segments {
 		var listedAt time.Time
-		if listed.mark.Time != 0 {
-			listedAt = time.UnixMilli(listed.mark.Time)
+		if listed.Mark.Time != 0 {
+			listedAt = time.UnixMilli(listed.Mark.Time)
 		}
 		partQuery := sign(listed.describeFile(PartFile, 0), listedAt)
 		// A tag applies to the next segment, which a player knows only once it has a part.

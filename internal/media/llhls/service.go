@@ -2,6 +2,7 @@
 //
 // Invariants:
 //   - Segments have the bounds and numbers of those of package hls.
+//   - The playlist is a function of the committed log, wherever a node has started to package it.
 //   - The bytes of a file are a function of its name and the committed log, so no two nodes serve different ones.
 //   - A node packages a stream once, however many viewers it has, and only while it has any.
 //     It does so again for each other audio format that other nodes have listed in a pause.
@@ -28,7 +29,9 @@ const (
 	startTimeout = 15 * time.Second
 	// joinTimeout limits the further wait for the first parts of the second segment, which take 0.8 s.
 	joinTimeout = 1500 * time.Millisecond
-	// idleTimeout, after the last request, stops the packaging of a stream. It exceeds every wait of a request.
+	// maxReloadTimeout limits a blocking reload while the stream advances. It is below the time that a reply has.
+	maxReloadTimeout = 25 * time.Second
+	// idleTimeout, after the last request, stops the packaging of a stream. It exceeds every wait for one playlist.
 	idleTimeout = startTimeout + 5*time.Second
 	// endedTimeout is how long the window of an ended broadcast hides a deletion or the next broadcast.
 	endedTimeout = 2 * time.Second
@@ -43,16 +46,17 @@ type Log interface {
 
 // Index is the part of hls.Service that the service uses.
 type Index interface {
-	ListRecentSegments(ctx context.Context, stream string, offset protocol.Offset, minDuration time.Duration) (hls.RecentSegments, error)
+	ListRecentSegments(ctx context.Context, stream string, minDuration time.Duration, isComplete func([]hls.RecentSegment) bool) (hls.RecentSegments, error)
 	FindEarlierAudio(ctx context.Context, stream string, offset protocol.Offset) (start, end protocol.Offset, err error)
 }
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	Hub    *feed.Hub
-	Budget *feed.Budget
-	Log    Log
-	Index  Index
+	// OpenBroadcast follows the log from offset from to the end of the broadcast that holds broadcastOffset, which may be read.LatestBroadcast.
+	OpenBroadcast func(ctx context.Context, stream string, from, broadcastOffset protocol.Offset) (feed.Source, error)
+	Budget        *feed.Budget
+	Log           Log
+	Index         Index
 }
 
 // Position is the target of a blocking reload: _HLS_msn, and _HLS_part if HasPart.
@@ -79,7 +83,7 @@ func NewService(config Config) *Service {
 	return s
 }
 
-// Close fails every request, and waits until the subscriptions are released.
+// Close fails every request, and waits until the logs are closed.
 func (s *Service) Close() {
 	s.mutex.Lock()
 	s.cancel(protocol.Errorf(protocol.CodeDraining, "the node is stopping"))
@@ -87,11 +91,19 @@ func (s *Service) Close() {
 	s.runners.Wait()
 }
 
+// CountWindows returns the number of streams that are being packaged.
+func (s *Service) CountWindows() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.windows)
+}
+
 // GetPlaylist waits for the first complete segment, and then for position, or without one until a player can join.
 //
-// If the stream pauses, it returns a playlist without position after 0.6 target durations, where the
+// Once the playlist has not changed for 0.6 target durations, it returns that without position, where the
 // specification has an error after 3. hls.js cancels the request after 0.8, and stops after three failures.
 func (s *Service) GetPlaylist(ctx context.Context, stream string, position *Position) (*Playlist, error) {
+	startTime := time.Now()
 	w, playlist, err := s.openWindow(ctx, windowKey{stream: stream})
 	if err != nil {
 		return playlist, err
@@ -99,10 +111,27 @@ func (s *Service) GetPlaylist(ctx context.Context, stream string, position *Posi
 	if position == nil {
 		return w.waitForPlaylist(ctx, joinTimeout, (*Playlist).isJoinable)
 	}
-	if last := playlist.segments[len(playlist.segments)-1].Media; position.Segment > last+2 && !playlist.isEnded {
-		return nil, protocol.Errorf(protocol.CodeBadRequest, "_HLS_msn=%d is more than 2 above the last segment, which is %d", position.Segment, last)
+	// This node may be behind the one that has served the previous playlist, as during a backlog.
+	isInRange := func(playlist *Playlist) bool {
+		return playlist.isEnded || position.Segment <= playlist.getLastSegment().Media+2
 	}
-	return w.waitForPlaylist(ctx, computeTargetDuration(playlist.segments)*6/10, func(playlist *Playlist) bool { return playlist.HasPosition(*position) })
+	playlist, err = w.waitForPlaylist(ctx, playlist.getPauseTimeout(), isInRange)
+	if err == nil && !isInRange(playlist) {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "_HLS_msn=%d is more than 2 above the last segment, which is %d", position.Segment, playlist.getLastSegment().Media)
+	}
+	for previous := (*Playlist)(nil); err == nil && playlist != previous && !playlist.HasPosition(*position); {
+		if timeout := min(3*playlist.getTargetDuration(), maxReloadTimeout); time.Since(startTime) > timeout {
+			return nil, protocol.Errorf(protocol.CodeUnavailable, "stream %q has not reached _HLS_msn=%d within %v", stream, position.Segment, timeout)
+		}
+		s.renewWindow(w)
+		previous = playlist
+		playlist, err = w.waitForPlaylist(ctx, playlist.getPauseTimeout(), func(next *Playlist) bool { return next != previous })
+	}
+	return playlist, err
+}
+
+func (p *Playlist) getPauseTimeout() time.Duration {
+	return min(p.getTargetDuration()*6/10, startTimeout)
 }
 
 // GetFile returns the pieces of file, which the caller must not modify. It waits for a part that a preload hint names.
@@ -119,7 +148,7 @@ func (s *Service) GetFile(ctx context.Context, stream string, file File) (pieces
 	case result == fileAbsent:
 		return nil, protocol.Errorf(protocol.CodeNotFound, "%s is not in the live window of stream %q: load the playlist again", file, stream)
 	default:
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "%s of stream %q depends on frames before the window of this node: ask the node that listed it", file, stream)
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "%s of stream %q depends on frames that this node lacks, or was listed by another release: ask the node that listed it", file, stream)
 	}
 }
 
@@ -131,7 +160,7 @@ func (s *Service) waitForFile(ctx context.Context, key windowKey, file File) (pi
 	if file.Kind == InitFile && key.audio == "" && !playlist.hasAudio(file.Audio) {
 		return nil, fileHasOtherAudio, nil
 	}
-	_, err = w.waitForPlaylist(ctx, min(3*computeTargetDuration(playlist.segments), startTimeout), func(playlist *Playlist) bool {
+	_, err = w.waitForPlaylist(ctx, min(3*playlist.getTargetDuration(), startTimeout), func(playlist *Playlist) bool {
 		pieces, result = playlist.findFile(file)
 		return result != filePending
 	})
@@ -168,8 +197,11 @@ func (s *Service) findWindow(key windowKey, tenant string) (*window, error) {
 		}
 		w = newWindow(s, key)
 		s.windows[key] = w
+		ctx, cancel := context.WithCancelCause(budget.WithTenant(s.ctx, tenant))
+		w.idleTimer = time.AfterFunc(idleTimeout, func() { s.stopIfIdle(w, cancel) })
 		s.runners.Go(func() {
-			w.run(budget.WithTenant(s.ctx, tenant))
+			defer cancel(nil)
+			w.run(ctx)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.removeWindow(w)
@@ -179,19 +211,27 @@ func (s *Service) findWindow(key windowKey, tenant string) (*window, error) {
 	return w, nil
 }
 
-// removeIfIdle removes w if no request can still be waiting for it.
-func (s *Service) removeIfIdle(w *window) (isRemoved bool) {
+func (s *Service) renewWindow(w *window) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isRemoved = time.Since(w.requestTime) > idleTimeout
-	if isRemoved {
-		s.removeWindow(w)
+	w.requestTime = time.Now()
+}
+
+// stopIfIdle removes w if no request can still be waiting for it, and otherwise schedules the next check.
+func (s *Service) stopIfIdle(w *window, cancel context.CancelCauseFunc) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if remaining := idleTimeout - time.Since(w.requestTime); remaining > 0 {
+		w.idleTimer.Reset(remaining)
+		return
 	}
-	return isRemoved
+	s.removeWindow(w)
+	cancel(errIdle)
 }
 
 // removeWindow keeps a newer window of the stream. It requires the mutex.
 func (s *Service) removeWindow(w *window) {
+	w.idleTimer.Stop()
 	if s.windows[w.windowKey] == w {
 		delete(s.windows, w.windowKey)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/feed"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestLastPartIsListedBeforeTheEnd(t *testing.T) {
@@ -19,7 +20,7 @@ func TestLastPartIsListedBeforeTheEnd(t *testing.T) {
 				last := first
 				last.Media++
 				if hasPlayers {
-					w.setState(&Playlist{segments: []segment{first, {Sequence: last.Sequence, parts: last.parts[:4]}}}, nil)
+					w.setState(&Playlist{segments: []segment{first, {RecentSegment: last.RecentSegment, parts: last.parts[:4]}}}, nil)
 				}
 				go w.publishEnd(t.Context(), []segment{first, last})
 				synctest.Wait()
@@ -60,5 +61,67 @@ func TestFirstPlaylistWaitsUntilAPlayerStartsAfterTheFirstSegment(t *testing.T) 
 		}()
 		requirePartCount(4, 800*time.Millisecond)
 		requirePartCount(4, 0)
+	})
+}
+
+func TestBlockingReloadWaitsWhileTheStreamAdvances(t *testing.T) {
+	chunks := encoder{seconds: 20, frameRate: 25, keyframeSeconds: 2}.encodeLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		log := newGrowingLog(chunks)
+		node, count := log.startNode(t), 3*25
+		log.commitChunks(count)
+		// reloadAt commits chunksPerSecond while it waits.
+		reloadAt := func(number uint64, chunksPerSecond int) (playlist *Playlist, err error) {
+			done := make(chan struct{})
+			go func() {
+				defer close(done)
+				playlist, err = node.GetPlaylist(t.Context(), "news", &Position{Segment: number})
+			}()
+			for ; ; log.commitChunks(count) {
+				select {
+				case <-done:
+					return playlist, err
+				case <-time.After(time.Second / 5):
+					count += chunksPerSecond / 5
+				}
+			}
+		}
+		playlist, err := reloadAt(2, 25)
+		require.NoError(t, err)
+		require.True(t, playlist.HasPosition(Position{Segment: 2}))
+
+		// The node is behind another during a backlog.
+		playlist, err = reloadAt(6, 100)
+		require.NoError(t, err)
+		require.True(t, playlist.HasPosition(Position{Segment: 6}))
+
+		startTime := time.Now()
+		playlist, err = reloadAt(8, 0)
+		require.NoError(t, err)
+		require.False(t, playlist.HasPosition(Position{Segment: 8}))
+		require.Equal(t, 1200*time.Millisecond, time.Since(startTime))
+
+		_, err = reloadAt(9, 5)
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err), err)
+		_, err = reloadAt(100, 25)
+		require.Equal(t, protocol.CodeBadRequest, protocol.GetCode(err), err)
+	})
+}
+
+func TestWindowStopsOnceItHasNoViewer(t *testing.T) {
+	chunks := encoder{seconds: 5, frameRate: 25, keyframeSeconds: 2}.encodeLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		log := newGrowingLog(chunks)
+		log.commitChunks(len(chunks))
+		node := log.startNode(t)
+		for range 3 {
+			require.NotEmpty(t, reloadPlaylist(t, node))
+			time.Sleep(idleTimeout - time.Second)
+			require.Equal(t, 1, node.CountWindows())
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Zero(t, node.CountWindows())
+		require.Zero(t, node.Budget.GetUsedBytes())
 	})
 }

@@ -37,37 +37,56 @@ func AppendPicture(pictures []Picture, packet Packet) []Picture {
 // MakeRepeatable changes p, whose header is keyframe, so that a decoder can start or restart at it. It adds
 // sets, and turns a CRA picture of H.265, which would continue the picture order count, into a BLA picture.
 func (p *Picture) MakeRepeatable(codec Codec, keyframe Frame, sets ParameterSets) {
-	const typeMask = 0x3f << 1
 	if rest, found := bytes.CutPrefix(p.Data, keyframe.header.payload); found {
 		p.Data = append(keyframe.GetHeaderData(sets), rest...)
 	}
 	for unit := range bytes.SplitSeq(p.Data, StartCode) {
-		if codec == H265 && len(unit) > 0 && h265.NALUType(unit[0]&typeMask>>1) == h265.NALUType_CRA_NUT {
-			unit[0] = unit[0]&^typeMask | byte(h265.NALUType_BLA_W_LP)<<1
+		if codec == H265 && len(unit) > 0 {
+			ConvertCRAToBLA(unit)
 		}
 	}
 }
 
-// CountBurstTicks returns the duration of EncodeBurst.
-func CountBurstTicks(pictures []Picture) int64 { return 2*int64(len(pictures)) + lastPictureDelayTicks }
+// ConvertCRAToBLA modifies unit, a NAL unit of H.265, if it is a slice of a CRA picture.
+func ConvertCRAToBLA(unit []byte) {
+	const typeMask = 0x3f << 1
+	if h265.NALUType(unit[0]&typeMask>>1) == h265.NALUType_CRA_NUT {
+		unit[0] = unit[0]&^typeMask | byte(h265.NALUType_BLA_W_LP)<<1
+	}
+}
 
-// EncodeBurst returns packets that decode pictures, the first of which is a keyframe, one tick apart
-// from startTicks. They keep their order of presentation.
-func EncodeBurst(pid uint16, startTicks int64, pictures []Picture) (packets []byte) {
-	order := make([]int, len(pictures))
+// CountBurstTicks returns the duration of EncodeBurst.
+func CountBurstTicks[P any](pictures []P) int64 {
+	return 2*int64(len(pictures)) + lastPictureDelayTicks
+}
+
+// ComputeBurstDelays returns the presentation time of each picture of a burst, relative to its start, from its stored one.
+func ComputeBurstDelays(presentationTicks []int64) []int64 {
+	order := make([]int, len(presentationTicks))
 	for index := range order {
 		order[index] = index
 	}
 	slices.SortStableFunc(order, func(a, b int) int {
-		return cmp.Compare(WrapTicks(pictures[a].presentationTicks-pictures[b].presentationTicks), 0)
+		return cmp.Compare(WrapTicks(presentationTicks[a]-presentationTicks[b]), 0)
 	})
-	delays := make([]int64, len(pictures))
+	delays := make([]int64, len(order))
 	for rank, index := range order {
-		delays[index] = int64(len(pictures) + rank)
+		delays[index] = int64(len(order) + rank)
 		if rank == len(order)-1 {
 			delays[index] += lastPictureDelayTicks
 		}
 	}
+	return delays
+}
+
+// EncodeBurst returns packets that decode pictures, the first of which is a keyframe, one tick apart
+// from startTicks. They keep their order of presentation.
+func EncodeBurst(pid uint16, startTicks int64, pictures []Picture) (packets []byte) {
+	var presentationTicks []int64
+	for _, picture := range pictures {
+		presentationTicks = append(presentationTicks, picture.presentationTicks)
+	}
+	delays := ComputeBurstDelays(presentationTicks)
 	for index, picture := range pictures {
 		header := PESHeader{0, 0, 1, videoStreamID, 0, 0, 0x84, 0xc0, 2 * timestampBytes, 0x30, 0, 0, 0, 0, 0x10, 0, 0, 0, 0}
 		fields := header.getTimestampFields()

@@ -35,11 +35,16 @@ func openLog(ctx context.Context, reader *logreader.Reader, stream string) (feed
 	if err != nil {
 		return nil, 0, err
 	}
-	cursor, err := reader.OpenBroadcastRead(ctx, stream, start.Offset, start.BroadcastOffset)
+	source, err := openBroadcast(ctx, reader, stream, start.Offset, start.BroadcastOffset)
+	return source, start.Offset, err
+}
+
+func openBroadcast(ctx context.Context, reader *logreader.Reader, stream string, from, broadcastOffset protocol.Offset) (feed.Source, error) {
+	cursor, err := reader.OpenBroadcastRead(ctx, stream, from, broadcastOffset)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	return logSource{cursor}, start.Offset, nil
+	return logSource{cursor}, nil
 }
 
 func (s logSource) ReadChunks(ctx context.Context) ([]protocol.Chunk, error) {

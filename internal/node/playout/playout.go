@@ -18,6 +18,7 @@ import (
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/feed"
+	"github.com/covey-live/baton/internal/media/llhls"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/tcpsocket"
 	"github.com/covey-live/baton/internal/serverkit/budget"
@@ -47,11 +48,10 @@ var (
 
 // Service is the media.Player of a node.
 type Service struct {
-	// Hub and Budget are shared by all live outputs.
-	Hub    *feed.Hub
-	Budget *feed.Budget
-	// liveHub replaces Hub for the RTMP and SRT readers of a live-first stream. Playlists stay in order.
-	liveHub *feed.Hub
+	// Playlists serves live.m3u8, within the same budget as the hubs.
+	Playlists *llhls.Service
+	// liveHub replaces hub for the RTMP and SRT readers of a live-first stream. Playlists stay in order.
+	hub, liveHub *feed.Hub
 
 	log        *logreader.Reader
 	keyring    *auth.Keyring
@@ -63,22 +63,29 @@ type Service struct {
 }
 
 // New returns a service without readers.
-func New(log *logreader.Reader, keyring *auth.Keyring, logger *slog.Logger, registerer prometheus.Registerer) *Service {
+func New(log *logreader.Reader, index llhls.Index, keyring *auth.Keyring, logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	factory, frameBudget := promauto.With(registerer), &feed.Budget{MaxBytes: maxFrameBytes, CPUShare: budget.NewCPUShare("live outputs", liveCPUShare)}
 	s := &Service{
-		Hub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
+		hub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
 			return openLog(ctx, log, stream)
 		}, frameBudget),
 		liveHub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
 			return openLiveLog(ctx, log, stream)
 		}, frameBudget),
-		Budget: frameBudget,
-		log:    log, keyring: keyring, logger: logger, srtReaders: budget.NewFairSlots("SRT readers", maxSRTReaders, 0),
+		Playlists: llhls.NewService(llhls.Config{
+			OpenBroadcast: func(ctx context.Context, stream string, from, broadcastOffset protocol.Offset) (feed.Source, error) {
+				return openBroadcast(ctx, log, stream, from, broadcastOffset)
+			},
+			Budget: frameBudget, Log: log, Index: index,
+		}),
+		log: log, keyring: keyring, logger: logger, srtReaders: budget.NewFairSlots("SRT readers", maxSRTReaders, 0),
 		readers: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "baton_output_readers", Help: "Connected RTMP and SRT readers."}, []string{"protocol"}),
 		closes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_closed_readers_total", Help: "Closed or refused RTMP and SRT readers, by error code or ok."}, []string{"protocol", "code"}),
 		skips:   factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_skips_total", Help: "Skips of a slow RTMP or SRT reader to a keyframe."}, []string{"protocol"}),
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_streams", Help: "Streams that are demultiplexed for live outputs."}, func() float64 { return float64(s.Hub.CountFeeds() + s.liveHub.CountFeeds()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_streams", Help: "Streams that are demultiplexed for live outputs."}, func() float64 {
+		return float64(s.hub.CountFeeds() + s.liveHub.CountFeeds() + s.Playlists.CountWindows())
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_memory_bytes", Help: "Frames that live outputs hold."}, func() float64 { return float64(frameBudget.GetUsedBytes()) })
 	for _, name := range []string{"rtmp", "rtmps", "srt"} {
 		s.readers.WithLabelValues(name)
@@ -88,9 +95,10 @@ func New(log *logreader.Reader, keyring *auth.Keyring, logger *slog.Logger, regi
 	return s
 }
 
-// Wait returns once every reader has left, and its log is closed.
-func (s *Service) Wait() {
-	s.Hub.Wait()
+// Close stops the playlists, and returns once every reader has left and its log is closed.
+func (s *Service) Close() {
+	s.Playlists.Close()
+	s.hub.Wait()
 	s.liveHub.Wait()
 }
 
@@ -184,5 +192,5 @@ func (s *Service) subscribe(ctx context.Context, stream string) (subscription *f
 	if _, isLiveFirst := snapshot.Record.GetOpenLiveLog(); isLiveFirst {
 		return s.liveHub.Subscribe(ctx, stream)
 	}
-	return s.Hub.Subscribe(ctx, stream)
+	return s.hub.Subscribe(ctx, stream)
 }
