@@ -19,7 +19,12 @@ groups:
         expr: increase(baton_data_loss_refusals_total[15m]) > 0 or (baton_data_loss_refusals_total > 0 and time() - process_start_time_seconds < 900)
         labels: {severity: critical}
         annotations:
-          summary: A takeover found fewer bytes than were acked. Disks were lost in more than one site, or a client sent a wrong acked_offset.
+          summary: A takeover found fewer bytes than were acked. Disks were lost in more than one site.
+      - alert: BatonUnprovenAck
+        expr: increase(baton_unproven_ack_refusals_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A publisher claims an ack beyond the log. Unless disks were lost in more than one site, that client is faulty.
       - alert: BatonNoQuorumRefusals
         expr: rate(baton_no_quorum_refusals_total[2m]) > 0
         for: 3m

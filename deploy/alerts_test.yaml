@@ -31,6 +31,14 @@ tests:
         exp_samples: [{labels: '{instance="faulty"}', value: 1}, {labels: '{instance="faulty-at-start"}', value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'baton_unproven_ack_refusals_total{job="baton", instance="faulty"}', values: 0x10 1x20}
+      - {series: 'baton_unproven_ack_refusals_total{job="baton", instance="healthy"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BatonUnprovenAck", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: *faulty
+  - interval: 1m
+    input_series:
       - {series: 'baton_no_quorum_refusals_total{job="baton", instance="faulty"}', values: 0+1x30}
       - {series: 'baton_no_quorum_refusals_total{job="baton", instance="healthy"}', values: 5x30}
     promql_expr_test:

@@ -5,7 +5,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 
 | ID | Symptom | Cause | Test |
 |---|---|---|---|
-| K1200 | A healthy node stays `node_lost` | `Owner.isNodeLost` uses only the new owner's heartbeats, and the old node is not asked once the link is back. | `sim.TestKnownIssueHealthyOwnerBehindACutLinkIsNotLost` |
 | K1300 | An MP4 ends with an unfinished picture | Nothing marks the end of a picture that fills its last packet. | `mp4.TestKnownIssueFileOmitsAPictureThatItsPublisherNeverFinished` |
 | K1600 | An MP4's audio is early after a gap | `mp4.computeDuration` expresses a gap as one long sample, which a decoder plays at its normal length. | `mp4.TestKnownIssueAudioGapIsFilledWithSamples` |
 | K1601 | An MP4 has the wrong speed after a new sample rate | `track.setFormat` only adds a sample description, which Chromium ignores. | None |
@@ -26,8 +25,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |
 | K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | `forward.TestKnownIssueRunFailsIfATargetRefusesAllMedia` |
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
-| K1631 | A client raises the alert for lost data | The takeover counts an unproven `acked_offset` in `baton_data_loss_refusals_total`. | `sim.TestKnownIssueUnprovenAckedOffsetRaisesNoAlert` |
-| K1632 | `broadcast.resumed` has another epoch than the next chunk | Not traced; `baton-sim replay 900819935660` showed it in 0.4, but not since. | None |
 | K1640 | A node without data connections accepts streams | `Monitor.CanReachWriteQuorum` counts a peer by the heartbeats of its control connection. | `sim.TestKnownIssueNodeWithoutDataConnectionsRefusesAHello` |
 | K1642 | The last chunks of a half-connected owner are late | By the code, `stream.queryOwner` waits on dead control connections, and nobody seals a segment whose owner is still heard. | None |
 | K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |

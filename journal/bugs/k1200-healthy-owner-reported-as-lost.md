@@ -21,3 +21,16 @@ A publisher that resumed between the seal and its correction therefore made `nod
 **Fix.** The new owner also asks about `node_lost`, unless it knows that the node has failed or restarted. An outage thus adds no message.
 
 **Test.** `TestResumeAfterASealCorrectsTheReasonOfAHealthyOwner`.
+
+## A cut link
+
+**Found by** a tester (a model), in 0.4. A publisher moved between two nodes whose link was down, and its old node stayed `node_lost`, although it had a quorum throughout.
+
+**Cause.** The new owner judged by its own heartbeats, and never asked again.
+
+**Fix.** It keeps the query for 10 minutes, and sends it, paced, once the same boot is reachable. The reply says whether the old node has had a quorum since it last heard the encoder.
+Only then does the reason change. Trusting any reply was rejected: a node that was cut off from its client too would report `timeout`, and so blame the publisher.
+
+**Tests.** `TestHealthyOwnerBehindACutLinkIsNotLost`, `TestIsolatedOwnerStaysLostAfterItsReturn`. **Cost.** One query per moved session when a paused or isolated node returns.
+
+**Limit.** The correction is lost if the publisher moves again before the link returns.

@@ -17,7 +17,7 @@ The old owner must not delay a real successor. A new session, an end and a reset
 | Take the epoch without the read | An acceptor that lacks the successor's record would promise it, which is the cause of K1652. |
 | Acceptors drop old promises | It changes L1, and does nothing for a fence. |
 
-A wrong guess: the owner first closed with `lease_lost` after a deletion too, and its later check of the key then preempted the deletion's own write of that register. It now takes `token_revoked` from the record.
+Two wrong guesses. The wait first grew with the reply margin, which is seconds just after a site fails, so one seed in 10,000 missed the 2 s. And the owner first closed with `lease_lost` after a deletion too, and its later check of the key then preempted the deletion's own write of that register. It now takes `token_revoked` from the record.
 
 **Tests.** The oracle requires a cause for every `lease_lost`; 46 of 200 seeds failed that before. A quarter of the seeds also preempt every owner in normal operation, where no connection may fail.
 See `preemption_test.go` in `internal/testkit/sim`, and the model `C-preemption`. Two tests asserted that a rejected roll or seal closes the connection, and now assert that it continues.

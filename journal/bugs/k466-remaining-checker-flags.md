@@ -34,7 +34,7 @@ That is safe because its writer is closed and has committed nothing, and because
 6,000 seeds passed, in which 26 retries cut early data. **Cost.** The early data is sent to replicas twice.
 
 **Checked** by a tester of the fix (a model). On real nodes, a one-way cut between the `Accept` and its replies forced the retry, before crashes, pauses, old disks and erased disks. No acked or read chunk changed.
-**Remaining:** after a write-back, or if a competitor fences the first proposal before its grant arrives, its `resumed` is already released. That single event then has the right offset, but keeps the first epoch
+**Remaining:** after a write-back, or until [K1632](k1632-event-of-a-fenced-proposal.md) if a competitor fenced the first proposal before its grant, its `resumed` is already released. That single event then has the right offset, but keeps the first epoch
 (`TestRetriedTakeoverAfterAWriteBackSendsOneResumption`). A recorded history of real nodes had that once, and twice a status with an epoch above the publisher's, probably also that of a write-back.
 The fix had also left the check for kept early data untested; `TestRetriedTakeoverAfterAWriteBackReportsItsResumeOffset` now covers it.
 The simulator's oracle flagged that event in seed 880001359. It now accepts an earlier epoch only from a proposal of the same node, session and attempt at the same offset.

@@ -18,6 +18,10 @@ const maxInputSilence = 10 * time.Second
 type connectionState struct {
 	// inputAt is the arrival of the last chunk, report or heartbeat, in Unix milliseconds.
 	inputAt int64
+	// isolatedAt is when the node last lacked a quorum while the connection made no progress, in Unix milliseconds.
+	isolatedAt int64
+	// unreachablePredecessor is the connection that this takeover has ended as lost only by its own heartbeats.
+	unreachablePredecessor deferredEndQuery
 	// cause is that of the first DisconnectWithCause, and advice why the node has asked the encoder to leave.
 	cause, advice protocol.Code
 	// corrections are connections of predecessors, for the next record.
@@ -94,15 +98,20 @@ func (o *Owner) isNodeLost(previous record.Connection) bool {
 // recordConnection must precede the change of the session of next, whose log ends at end.
 func (o *Owner) recordConnection(next *record.Record, end protocol.Offset) {
 	s, reason := o.service, protocol.ReasonReconnected
-	if previous := next.GetLastConnection(); o.isNodeLost(previous) {
-		reason = s.explainSilence(previous.Node)
-	} else if next.Session != o.hello.State.Session {
+	if next.Session != o.hello.State.Session {
 		reason = protocol.CodeSessionReplaced
 	} else if o.chosen.Exists() { // The same connection continues after a preemption.
 		reason = protocol.CodeLeaseLost
 	}
+	previous, defaultReason := next.GetLastConnection(), reason
+	if o.isNodeLost(previous) {
+		reason = s.explainSilence(previous.Node)
+	}
 	o.connection.inputAt = s.getUnixMilliseconds()
 	next.EndConnection(reason, o.takeover.findLastAppendTime())
+	if previous.EndReason == "" && reason == protocol.ReasonNodeLost && !s.peers.GetStatus(previous.Node).IsReachable {
+		o.connection.unreachablePredecessor = deferredEndQuery{stream: o.hello.Stream, lost: next.GetLastConnection(), defaultReason: defaultReason}
+	}
 	if next.Open != nil {
 		next.AddConnection(record.Connection{
 			Epoch: next.Revision.Epoch, Node: next.Owner, Boot: s.env.Boot, Protocol: o.hello.Protocol, Address: o.hello.Address, StartedAt: o.connection.inputAt,

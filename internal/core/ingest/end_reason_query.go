@@ -36,6 +36,8 @@ type endReply struct {
 	InputAt int64 `cbor:"2,keyasint,omitempty"`
 	// WasFenced is set if another takeover has preempted the epoch.
 	WasFenced bool `cbor:"3,keyasint,omitempty"`
+	// HadQuorum is Owner.hasKeptQuorum. Release 4 omits it.
+	HadQuorum bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (*endRequest) Route() env.Route { return env.Route{Kind: 202, Lane: env.LaneControl} }
@@ -44,7 +46,7 @@ func (*endReply) Route() env.Route   { return env.Route{Kind: 203, Lane: env.Lan
 func (s *Service) handleEndRequest(_ env.Sender, request *endRequest, respond func(*endReply)) {
 	reply := s.unrecordedEnds[*request]
 	if o, found := s.owners[request.Stream]; found && o.epoch == request.Epoch {
-		reply = endReply{Reason: o.findEndReason(), InputAt: o.connection.inputAt}
+		reply = endReply{Reason: o.findEndReason(), InputAt: o.connection.inputAt, HadQuorum: o.hasKeptQuorum()}
 	}
 	respond(&reply)
 }
@@ -59,7 +61,7 @@ func (o *Owner) rememberEnd(code protocol.Code) {
 		reason = cmp.Or(reason, protocol.CodeNoQuorum)
 	}
 	atPreemption := s.unrecordedEnds[key]
-	s.unrecordedEnds[key] = endReply{cmp.Or(atPreemption.Reason, reason), o.connection.inputAt, atPreemption.WasFenced || code == protocol.CodeLeaseLost}
+	s.unrecordedEnds[key] = endReply{cmp.Or(atPreemption.Reason, reason), o.connection.inputAt, atPreemption.WasFenced || code == protocol.CodeLeaseLost, o.hasKeptQuorum()}
 	s.env.AfterFunc(endRetention, func() { delete(s.unrecordedEnds, key) })
 }
 
@@ -68,12 +70,18 @@ func (o *Owner) queryEndReasons() {
 	connections, oldest := o.chosen.Connections, o.service.GetTime().Add(-endReasonQueryWindow).UnixMilli()
 	for index := len(connections) - 2; index >= 0 && connections[index+1].StartedAt > oldest; index-- {
 		if ended := connections[index]; ended.Boot != 0 && o.needsEndReasonQuery(ended) {
-			o.service.sendEndReasonQuery(o.hello.Stream, ended, maxEndReasonQueryCount, func(corrected record.Connection) {
-				o.connection.corrections = append(o.connection.corrections, corrected)
-				o.submitCorrections()
-			})
+			o.service.sendEndReasonQuery(o.hello.Stream, ended, maxEndReasonQueryCount, o.addCorrection)
 		}
 	}
+	if query := o.connection.unreachablePredecessor; query.lost.Boot != 0 {
+		query.onCorrection, o.connection.unreachablePredecessor = o.addCorrection, deferredEndQuery{}
+		o.service.deferEndQuery(query)
+	}
+}
+
+func (o *Owner) addCorrection(corrected record.Connection) {
+	o.connection.corrections = append(o.connection.corrections, corrected)
+	o.submitCorrections()
 }
 
 // needsEndReasonQuery reports whether the node of ended may know another reason. A seal records protocol.ReasonNodeLost
@@ -105,6 +113,9 @@ func (s *Service) sendEndReasonQuery(stream string, ended record.Connection, rem
 			}
 		case err != nil || from.Boot != ended.Boot:
 			corrected.EndReason = s.explainSilence(ended.Node)
+			if corrected.EndReason == protocol.ReasonNodeLost && ended.EndReason != protocol.ReasonNodeLost {
+				s.deferEndQuery(deferredEndQuery{stream: stream, lost: corrected, defaultReason: ended.EndReason, onCorrection: onCorrection})
+			}
 		case reply.InputAt != 0:
 			if reply.WasFenced && ended.EndReason == protocol.ReasonNodeLost { // A takeover that failed can fence a healthy owner.
 				corrected.EndReason = protocol.CodeLeaseLost

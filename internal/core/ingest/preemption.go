@@ -31,7 +31,7 @@ func (o *Owner) HandleFence() {
 		o.earlyData = slices.Concat(o.writer.Close(), o.queue)
 		o.writer, o.queue = nil, nil
 	}
-	s.env.AfterFunc(s.env.AddJitter(preemptionDelay)+s.env.ReplyMargin, func() {
+	s.env.AfterFunc(s.env.AddJitter(preemptionDelay), func() {
 		if o.state == ownerPreempted {
 			s.lease.Read(o.hello.Stream, o.continueAfterPreemption)
 		}

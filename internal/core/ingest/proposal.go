@@ -43,13 +43,14 @@ func (t *takeover) chooseSuccessorReplicas(hasTail bool) []record.Replica {
 }
 
 // proposeRecord timestamps and proposes next, whose log reaches end. firstChunkTime is that of the first chunk
-// of the latest publisher's epoch. done receives the record as proposed.
-func (s *Service) proposeRecord(stream string, next record.Record, end protocol.Offset, firstChunkTime int64, done func(proposed record.Record, vote lease.Vote)) {
+// of the latest publisher's epoch. done receives the record as proposed. isWithdrawn, if not nil, reports that a retry
+// may have moved the record's tentative event, which must then not be released even if the record is chosen.
+func (s *Service) proposeRecord(stream string, next record.Record, end protocol.Offset, firstChunkTime int64, isWithdrawn func() bool, done func(proposed record.Record, vote lease.Vote)) {
 	next.ProposedAt = s.getUnixMilliseconds()
 	previousEvent := next.GetHistory().GetLastEventPosition()
 	s.Histories.UpdateHistory(&next, max(end, next.SealedEnd), firstChunkTime)
 	s.requestVotes(stream, next, s.env.Now()+maxCommitStall, func(vote lease.Vote) {
-		if vote.Outcome == lease.Granted { // B1: only a chosen record has events.
+		if vote.Outcome == lease.Granted && (isWithdrawn == nil || !isWithdrawn()) { // B1: only a chosen record has events.
 			hasNewEvents := next.History.GetLastEventPosition() != previousEvent || next.HasTentativeEvent()
 			s.Histories.HandleChosenRecord(stream, next, hasNewEvents, func(moved record.HistoryProgress) { s.handleMovedHistory(stream, moved) })
 			s.retainChosenRecord(stream, next)

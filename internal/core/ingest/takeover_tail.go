@@ -214,6 +214,7 @@ func (t *takeover) HandleTick() {
 // HandleFence implements segment.WriterObserver.
 func (t *takeover) HandleFence() {
 	if t.state == statePropose {
+		t.rejectedRevision = t.getRevision()
 		t.handler.handleRejectedProposal()
 	}
 	t.fenceSegment(nil)

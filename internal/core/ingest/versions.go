@@ -49,6 +49,7 @@ func (o *Owner) HandleTick() {
 		o.recordInputWithin(maxInputSilence)
 	}
 	o.detectSilence()
+	o.detectIsolation()
 	o.writeQueuedChunks()
 	if o.getReceivedEnd() > o.acked {
 		o.stalledFor += segment.SweepInterval
@@ -176,7 +177,7 @@ func (o *Owner) rollSegment() {
 func (o *Owner) proposeVersion(next record.Record) {
 	s, previous := o.service, o.chosen.Open
 	o.state = ownerProposing
-	s.proposeRecord(o.hello.Stream, next, o.acked, o.times.first, func(chosen record.Record, vote lease.Vote) {
+	s.proposeRecord(o.hello.Stream, next, o.acked, o.times.first, nil, func(chosen record.Record, vote lease.Vote) {
 		if vote.Outcome == lease.Granted && chosen.Open != previous {
 			s.writers.ReleaseSegment(o.hello.Stream, previous, chosen.SealedEnd)
 		}

@@ -171,12 +171,7 @@ func (r *Recovery) requestPage(source topology.NodeID, request *ReadTail, isPend
 // ignoreLongestReply discards the result if the other replies are a recovery quorum (S4). They then cover
 // every offset that can be committed. The longest replica still counts as a copy of what they have.
 func (r *Recovery) ignoreLongestReply() bool {
-	count := 0
-	for index, reply := range r.replies {
-		if index != r.longestIndex && reply != nil && reply.IsAuthoritative {
-			count++
-		}
-	}
+	count := r.countAuthoritativeReplies(r.longestIndex)
 	if !HasRecoveryQuorum(len(r.replies), count, count) {
 		return false
 	}

@@ -22,21 +22,6 @@ func (s *scriptState) runLines(t *testing.T, script string) {
 	}
 }
 
-func TestKnownIssueHealthyOwnerBehindACutLinkIsNotLost(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1200", `the result is "a:node_lost b:"`)
-	startScriptState(5).runLines(t, `
-		connect a => resumed=0
-		append a => acked=100
-		drop from=a to=b
-		drop from=b to=a
-		run 2s
-		connect b => resumed=100
-		run 1s
-		heal
-		connections within=30s => a:reconnected b:
-	`)
-}
-
 func TestKnownIssueNodeWithoutDataConnectionsRefusesAHello(t *testing.T) {
 	knownissue.ExpectFailure(t, "K1640", `the result is "resumed=0", expected "no_quorum"`)
 	state := startScriptState(5)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/testkit/sim/world"
 )
 
 const committedStream = `
@@ -120,4 +122,28 @@ func TestReaderWithoutProbeRepliesPreemptsNoOwner(t *testing.T) {
 		drop probeReply to=e
 		read e wait=3s => pending`)
 	require.Equal(t, revision, state.stream.GetRecord().Revision)
+}
+
+// The first proposal has a tail and is chosen, but its segment is fenced before its grant arrives.
+func TestTakeoverThatIsFencedBeforeItsGrantMovesItsEvent(t *testing.T) {
+	state := newScriptState(ClusterConfig{Map: world.NewMap(5, 1, 1), Options: engine.DefaultOptions(), HasReceiver: true})
+	state.continueScript(`
+		connect a => resumed=0
+		drop Append from=a to=c
+		append a => acked=100
+		crash a
+		hold acceptRequest from=d
+		connect d early=true wait=150ms => pending
+		hold roundReply to=d
+		release acceptRequest
+		run 20ms`)
+	require.EqualValues(t, "d/1", state.stream.GetRecord().Owner)
+	state.startFailingTakeover(state.GetNode("e/1"), state.stream, true)
+	state.continueScript(`
+		run 20ms
+		append d wait=50ms => pending
+		heal
+		await d => acked=200
+		events within=2s => [started@0 interrupted@100 resumed@100]`)
+	require.Equal(t, state.connections["d"].epoch, state.stream.ListEvents()[2].Data.Epoch)
 }

@@ -4,8 +4,8 @@ package mutation
 var broadcastMutants = []Mutant{
 	{
 		Name: "B1 only a chosen record has events", File: "core/ingest/proposal.go", Test: "testkit/sim.TestZombieSendsNoFalseEvent", SeedCount: 100,
-		Original:    "if vote.Outcome == lease.Granted { // B1",
-		Replacement: "if true { // B1",
+		Original:    "vote.Outcome == lease.Granted && (isWithdrawn",
+		Replacement: "(isWithdrawn",
 	},
 	{
 		Name: "B1 a report is only a hint", File: "core/broadcast/delivery.go", Test: "testkit/sim.TestEndThatIsNeverChosenIsNeitherSentNorListed",

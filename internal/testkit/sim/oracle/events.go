@@ -81,14 +81,14 @@ func isCause(proposed *record.Record, event protocol.Event) bool {
 func (s *Stream) isRetriedResumption(event protocol.Event, epoch protocol.Epoch) bool {
 	findTakeover := func(epoch protocol.Epoch) *record.Record {
 		for _, proposed := range s.records.proposals {
-			if open := proposed.value.Open; open != nil && open.ID.Epoch == epoch && open.Start == event.Data.Offset {
+			if open := proposed.value.Open; open != nil && open.ID.Epoch == epoch && open.Start <= event.Data.Offset { // A tail may precede the offset.
 				return proposed.value
 			}
 		}
 		return nil
 	}
 	first, retry := findTakeover(event.Data.Epoch), findTakeover(epoch)
-	return event.Type == protocol.EventBroadcastResumed && event.Data.Epoch < epoch && first != nil && retry != nil &&
+	return event.Type == protocol.EventBroadcastResumed && event.Data.Epoch < epoch && s.committed[s.findChunkIndex(event.Data.Offset)].Epoch == epoch && first != nil && retry != nil &&
 		first.Owner == retry.Owner && first.Session == retry.Session && first.Attempt == retry.Attempt
 }
 

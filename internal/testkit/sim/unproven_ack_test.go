@@ -9,7 +9,6 @@ import (
 
 	"github.com/covey-live/baton/internal/core/engine"
 	"github.com/covey-live/baton/internal/core/ingest"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 func (c *liveCluster) requireEnd() {
@@ -19,9 +18,7 @@ func (c *liveCluster) requireEnd() {
 	require.NoError(c.t, result)
 }
 
-func TestKnownIssueUnprovenAckedOffsetRaisesNoAlert(t *testing.T) {
-	const message = "the count of refusals for lost data"
-	knownissue.ExpectFailure(t, "K1631", message)
+func TestUnprovenAckedOffsetRaisesNoAlert(t *testing.T) {
 	c := startLiveCluster(t)
 	first := c.startSession(0, 0)
 	first.sendChunks(0, 0, 2)
@@ -30,5 +27,6 @@ func TestKnownIssueUnprovenAckedOffsetRaisesNoAlert(t *testing.T) {
 	hello := ingest.Hello{Stream: "s", State: first.state, Attempt: first.state.Attempt + 1, AckedOffset: 10 * liveChunkBytes}
 	c.runOnEngine(m.node, func(e *engine.Engine) { m.session = e.Ingest.ConnectLiveFirst(hello, m) })
 	c.waitUntil("the node refuses the Hello", func() bool { return m.isClosed })
-	require.Zero(t, c.ListCounters()["baton_data_loss_refusals_total"], message)
+	require.Zero(t, c.ListCounters()["baton_data_loss_refusals_total"])
+	require.Equal(t, 1, c.ListCounters()["baton_unproven_ack_refusals_total"])
 }
