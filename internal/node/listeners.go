@@ -34,7 +34,7 @@ func (n *node) startAPI() error {
 		return err
 	}
 	listener = n.poller.WrapListener(connlimit.PaceListener(listener, n.loop.GetDelay))
-	listener = n.limitListener(n.proxyProtocolSources.WrapListener(listener), !n.settings.Client.PlainHTTP)
+	listener = n.limitListener(n.proxyProtocolSources.WrapListener(listener), !n.settings.Client.PlainHTTP, api.ApplicationProtocols...)
 	n.publisher = publish.New(publish.Config{Loop: n.loop, Engine: n.engine, Registerer: n.registry})
 	n.addCleanup(n.publisher.Close)
 	n.startTask(n.followMemberState)
@@ -101,9 +101,11 @@ func (n *node) openListener(key, address string) (net.Listener, error) {
 }
 
 // limitListener applies the node's connection limits, and TLS with the client certificate.
-func (n *node) limitListener(listener net.Listener, usesTLS bool) net.Listener {
+func (n *node) limitListener(listener net.Listener, usesTLS bool, applicationProtocols ...string) net.Listener {
 	if usesTLS {
-		return n.connections.WrapListener(listener, n.credentials.newClientTLSConfig())
+		config := n.credentials.newClientTLSConfig()
+		config.NextProtos = applicationProtocols
+		return n.connections.WrapListener(listener, config)
 	}
 	return n.connections.WrapListener(listener, nil)
 }

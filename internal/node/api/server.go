@@ -150,16 +150,13 @@ func (s *Server) NewMetricsServer() *http.Server {
 	return s.newHTTPServer(s.wrapRoutes(mux))
 }
 
-// newHTTPServer returns a server with the API's timeouts and limits. It speaks only
-// HTTP/1.1: WebSocket needs it, and one request per connection keeps the memory bound simple.
+// newHTTPServer returns a server with the API's timeouts and limits. It speaks HTTP/2 if the TLS of its listener offers that.
 func (s *Server) newHTTPServer(handler http.Handler) *http.Server {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
 	return &http.Server{
-		Handler:        handler,
+		Handler:        isolateStreams(handler),
 		ConnContext:    attachConnection,
 		ConnState:      handleConnectionState,
-		Protocols:      &protocols,
+		HTTP2:          newHTTP2Config(),
 		ReadTimeout:    requestReadTimeout,
 		WriteTimeout:   replyTimeout,
 		IdleTimeout:    keepAliveTimeout,

@@ -58,11 +58,14 @@ type connection struct {
 	input idleInput
 	// records is nil without TLS.
 	records *recordTracker
+	// carrier is nil unless this is the result of OpenStream.
+	carrier *connection
 
 	mutex sync.Mutex
 	state connectionState
 	// untrack removes the connection from the limiter's count for state.
-	untrack func()
+	untrack           func()
+	activeStreamCount int
 }
 
 // Activate marks conn as active until Deactivate or Close, or fails with protocol.CodeOverloaded.
@@ -99,6 +102,9 @@ func activateConnection(conn net.Conn, priority Priority, reader Reader) error {
 	}
 	c.leaveState()
 	c.state, c.untrack = stateActive, untrack
+	if c.carrier != nil {
+		c.carrier.addActiveStreams(1)
+	}
 	return nil
 }
 
@@ -110,6 +116,13 @@ func Deactivate(conn net.Conn) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.activeStreamCount == 0 {
+		c.enterIdleState()
+	}
+}
+
+// enterIdleState requires the mutex.
+func (c *connection) enterIdleState() {
 	if c.state != stateClosed {
 		c.leaveState()
 		c.state, c.untrack = stateIdle, c.limiter.trackIdle(c.idle, c.Conn)
@@ -120,6 +133,9 @@ func Deactivate(conn net.Conn) {
 func (c *connection) leaveState() {
 	c.untrack()
 	c.limiter.idleInputs.removeInput(&c.input)
+	if c.carrier != nil && c.state == stateActive {
+		c.carrier.addActiveStreams(-1)
+	}
 }
 
 func (c *connection) Close() error {

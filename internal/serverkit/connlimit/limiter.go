@@ -30,6 +30,8 @@ const (
 	// maxIdleQUICConnections bounds the receive windows, of 1 MB each, that clients without a token can fill.
 	// An encoder's token comes with the end of its handshake.
 	maxIdleQUICConnections = 64
+	// maxIdleStreams bounds the HTTP/2 requests without a token, of up to 64 KiB each. They are cheap to open, so they displace no connection.
+	maxIdleStreams = 1024
 	// handshakeCPUShare allows about 500 handshakes per second and CPU.
 	handshakeCPUShare = 0.25
 )
@@ -58,9 +60,9 @@ type Limiter struct {
 	handshakes     *budget.Budget
 	drops          *prometheus.CounterVec
 
-	idle, idleQUIC idleList
-	idleInputs     idleInputList
-	handshakeRanks sourceRanks
+	idle, idleQUIC, idleStreams idleList
+	idleInputs                  idleInputList
+	handshakeRanks              sourceRanks
 
 	mutex       sync.Mutex
 	activeCount int
@@ -81,6 +83,7 @@ func New(maxConnections, descriptorLimit int, registerer prometheus.Registerer) 
 		maxActiveCount: min(maxConnections, descriptorLimit/2),
 		idle:           idleList{maxCount: min(maxIdleConnections, descriptorLimit/4)},
 		idleQUIC:       idleList{maxCount: maxIdleQUICConnections},
+		idleStreams:    idleList{maxCount: maxIdleStreams},
 		handshakes:     budget.NewCPUShare("TLS handshakes", handshakeCPUShare),
 		readers:        readerTable{tenants: map[string]*tenantReaders{}},
 		handshakeRanks: sourceRanks{sources: map[netip.Prefix]*queuedSource{}},
