@@ -9,8 +9,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/node/api"
+	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/internal/node/ingestserver"
 	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/playout"
@@ -41,7 +43,7 @@ func (n *node) startAPI() error {
 	reader := logreader.New(n.loop, n.engine.Reads)
 	n.credentials.keyring.GetTime = n.getClusterTime
 	playlists := hls.NewService(reader)
-	outputs := playout.New(reader, playlists, n.credentials.keyring, n.logger, n.registry)
+	outputs := playout.New(&playout.Log{Reader: reader, ReadRecord: n.readRecord}, playlists, n.credentials.keyring, n.logger, n.registry)
 	n.addCleanup(outputs.Close)
 	ingestServer := &ingestserver.Server{
 		Loop: n.loop, Engine: n.engine, Keyring: n.credentials.keyring, Publisher: n.publisher, ForwardedForSources: forwardedForSources,
@@ -77,6 +79,11 @@ func (n *node) startAPI() error {
 	}
 	n.serveHTTP(server.NewHTTPServer(), listener)
 	return n.startMetricsServer(server)
+}
+
+func (n *node) readRecord(ctx context.Context, stream string) error {
+	_, err := host.Await(ctx, n.loop, func(done func(record.Record, error)) { n.engine.Ingest.ReadHighestRecord(stream, done) })
+	return err
 }
 
 func (n *node) startMetricsServer(server *api.Server) error {

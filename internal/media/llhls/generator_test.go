@@ -30,7 +30,9 @@ type encoder struct {
 	// audioDelay is how much later the muxer writes the audio than the video of the same time.
 	audioDelay             float64
 	audioPause, videoPause interval
-	isMono                 bool
+	// paddingBytes are added to each picture.
+	paddingBytes int
+	isMono       bool
 }
 
 func drawEncoder(random *rand.Rand) encoder {
@@ -77,6 +79,9 @@ func (e encoder) encodeSession(random *rand.Rand) (data []byte) {
 	}
 	const startSeconds, audioSeconds = 10, 1024.0 / 48000
 	templates, writes := listTemplates(), []write(nil)
+	for index := range 2 {
+		templates[index].Data = slices.Concat(templates[index].Data, slices.Repeat([]byte{0x55}, e.paddingBytes))
+	}
 	entries := slices.Clone(templates[0].Entries)
 	if e.frameRate == 0 {
 		entries[demux.VideoTrack] = mpegts.Entry{}

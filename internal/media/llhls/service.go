@@ -91,13 +91,6 @@ func (s *Service) Close() {
 	s.runners.Wait()
 }
 
-// CountWindows returns the number of streams that are being packaged.
-func (s *Service) CountWindows() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.windows)
-}
-
 // GetPlaylist waits for the first complete segment, and then for position, or without one until a player can join.
 //
 // Once the playlist has not changed for 0.6 target durations, it returns that without position, where the

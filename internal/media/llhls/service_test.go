@@ -117,11 +117,28 @@ func TestWindowStopsOnceItHasNoViewer(t *testing.T) {
 		for range 3 {
 			require.NotEmpty(t, reloadPlaylist(t, node))
 			time.Sleep(idleTimeout - time.Second)
-			require.Equal(t, 1, node.CountWindows())
+			require.Positive(t, node.Budget.GetUsedBytes())
 		}
 		time.Sleep(time.Second)
 		synctest.Wait()
-		require.Zero(t, node.CountWindows())
+		require.Empty(t, node.windows)
 		require.Zero(t, node.Budget.GetUsedBytes())
+	})
+}
+
+// The budget of package playout relies on this size.
+func TestWindowOf6MbpsTakes9MB(t *testing.T) {
+	const frameRate = 30
+	chunks := encoder{seconds: 20, frameRate: frameRate, batchSeconds: 0.02, keyframeSeconds: 2, paddingBytes: 6_000_000 / 8 / frameRate}.encodeLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		log := newGrowingLog(chunks)
+		node, sumBytes := log.startNode(t), int64(0)
+		log.commitChunks(16 * frameRate)
+		require.NotEmpty(t, reloadPlaylist(t, node))
+		for index := range 2 * frameRate {
+			log.commitChunks(16*frameRate + index)
+			sumBytes += node.Budget.GetUsedBytes()
+		}
+		require.Less(t, sumBytes/(2*frameRate), int64(9_000_000))
 	})
 }

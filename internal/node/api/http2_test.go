@@ -15,8 +15,13 @@ import (
 	"github.com/covey-live/baton/internal/serverkit/connlimit"
 )
 
+type streamReply struct {
+	status int
+	body   io.Reader
+}
+
 // startHTTP2Server returns a function that sends a request, always on the same connection. The server allows three readers.
-func startHTTP2Server(t *testing.T, handler http.HandlerFunc) (sendRequest func(path string) *http.Response) {
+func startHTTP2Server(t *testing.T, handler http.HandlerFunc) (sendRequest func(path string) streamReply) {
 	template := httptest.NewUnstartedServer(nil)
 	template.EnableHTTP2 = true
 	template.StartTLS()
@@ -26,19 +31,19 @@ func startHTTP2Server(t *testing.T, handler http.HandlerFunc) (sendRequest func(
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := (&Server{Logger: slog.Default()}).newHTTPServer(handler)
-	go server.Serve(connlimit.New(4, 1000, nil).WrapListener(socket, config))
+	go func() { _ = server.Serve(connlimit.New(4, 1000, nil).WrapListener(socket, config)) }() // It ends with the test.
 	t.Cleanup(func() { server.Close() })
 	conn, err := template.Client().Transport.(*http.Transport).NewClientConn(t.Context(), "https", socket.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	return func(path string) *http.Response {
+	return func(path string) streamReply {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+socket.Addr().String()+path, nil)
 		require.NoError(t, err)
 		response, err := conn.RoundTrip(request)
 		require.NoError(t, err)
 		t.Cleanup(func() { response.Body.Close() })
 		require.Equal(t, 2, response.ProtoMajor)
-		return response
+		return streamReply{response.StatusCode, response.Body}
 	}
 }
 
@@ -60,15 +65,15 @@ func TestEachHTTP2RequestCountsAsAConnection(t *testing.T) {
 		})
 	})
 	oldest, middle, newest := sendRequest("/a"), sendRequest("/a"), sendRequest("/a")
-	require.Equal(t, http.StatusServiceUnavailable, sendRequest("/a").StatusCode)
+	require.Equal(t, http.StatusServiceUnavailable, sendRequest("/a").status)
 	other := sendRequest("/b")
-	_, err := io.ReadAll(newest.Body)
+	_, err := io.ReadAll(newest.body)
 	require.Error(t, err, "the other tenant replaces the newest reader")
 	close(finish)
-	for _, response := range []*http.Response{oldest, middle, other} {
-		_, err = io.ReadAll(response.Body)
+	for _, response := range []streamReply{oldest, middle, other} {
+		_, err = io.ReadAll(response.body)
 		require.NoError(t, err)
-		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.Equal(t, http.StatusOK, response.status)
 	}
 }
 
@@ -90,10 +95,10 @@ func TestWriteDeadlineOfHTTP2EndsOnlyABlockedWrite(t *testing.T) {
 	})
 	paused, blocked := sendRequest("/paused"), sendRequest("/blocked")
 	require.Error(t, <-blockedErrs)
-	_, err := io.ReadAll(blocked.Body)
+	_, err := io.ReadAll(blocked.body)
 	require.Error(t, err)
 	close(resume)
-	body, err := io.ReadAll(paused.Body)
+	body, err := io.ReadAll(paused.body)
 	require.NoError(t, err)
 	require.Equal(t, "media", string(body))
 }
@@ -103,6 +108,6 @@ func TestTruncatedHTTP2ReplyIsReset(t *testing.T) {
 		w.Header().Set("Content-Length", "10")
 		_, _ = w.Write([]byte("media")) // The client checks the reply.
 	})
-	_, err := io.ReadAll(sendRequest("/").Body)
+	_, err := io.ReadAll(sendRequest("/").body)
 	require.ErrorContains(t, err, "INTERNAL_ERROR")
 }

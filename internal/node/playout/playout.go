@@ -19,7 +19,6 @@ import (
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/llhls"
-	"github.com/covey-live/baton/internal/node/logreader"
 	"github.com/covey-live/baton/internal/node/tcpsocket"
 	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/internal/serverkit/connlimit"
@@ -27,8 +26,8 @@ import (
 )
 
 const (
-	// maxFrameBytes holds about 250 streams of 6 Mbps with SRT or RTMP readers.
-	maxFrameBytes = 768 << 20
+	// maxFrameBytes admits 70 streams of 6 Mbps with every output, or 300 with SRT and RTMP. With its garbage, it fits a node of 2 GiB.
+	maxFrameBytes = 1 << 30
 	// liveCPUShare applies to the demultiplexing and packaging of all streams.
 	liveCPUShare = 0.5
 	// maxSRTReaders replaces the connection limit, which counts sockets. Their send buffers take at most 700 MB.
@@ -53,7 +52,7 @@ type Service struct {
 	// liveHub replaces hub for the RTMP and SRT readers of a live-first stream. Playlists stay in order.
 	hub, liveHub *feed.Hub
 
-	log        *logreader.Reader
+	log        *Log
 	keyring    *auth.Keyring
 	logger     *slog.Logger
 	srtReaders *budget.FairSlots
@@ -63,29 +62,17 @@ type Service struct {
 }
 
 // New returns a service without readers.
-func New(log *logreader.Reader, index llhls.Index, keyring *auth.Keyring, logger *slog.Logger, registerer prometheus.Registerer) *Service {
+func New(log *Log, index llhls.Index, keyring *auth.Keyring, logger *slog.Logger, registerer prometheus.Registerer) *Service {
 	factory, frameBudget := promauto.With(registerer), &feed.Budget{MaxBytes: maxFrameBytes, CPUShare: budget.NewCPUShare("live outputs", liveCPUShare)}
 	s := &Service{
-		hub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
-			return openLog(ctx, log, stream)
-		}, frameBudget),
-		liveHub: feed.NewHub(func(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
-			return openLiveLog(ctx, log, stream)
-		}, frameBudget),
-		Playlists: llhls.NewService(llhls.Config{
-			OpenBroadcast: func(ctx context.Context, stream string, from, broadcastOffset protocol.Offset) (feed.Source, error) {
-				return openBroadcast(ctx, log, stream, from, broadcastOffset)
-			},
-			Budget: frameBudget, Log: log, Index: index,
-		}),
-		log: log, keyring: keyring, logger: logger, srtReaders: budget.NewFairSlots("SRT readers", maxSRTReaders, 0),
+		hub: feed.NewHub(log.openLog, frameBudget), liveHub: feed.NewHub(log.openLiveLog, frameBudget),
+		Playlists: llhls.NewService(llhls.Config{OpenBroadcast: log.openBroadcast, Budget: frameBudget, Log: log, Index: index}),
+		log:       log, keyring: keyring, logger: logger, srtReaders: budget.NewFairSlots("SRT readers", maxSRTReaders, 0),
 		readers: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "baton_output_readers", Help: "Connected RTMP and SRT readers."}, []string{"protocol"}),
 		closes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_closed_readers_total", Help: "Closed or refused RTMP and SRT readers, by error code or ok."}, []string{"protocol", "code"}),
 		skips:   factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_skips_total", Help: "Skips of a slow RTMP or SRT reader to a keyframe."}, []string{"protocol"}),
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_streams", Help: "Streams that are demultiplexed for live outputs."}, func() float64 {
-		return float64(s.hub.CountFeeds() + s.liveHub.CountFeeds() + s.Playlists.CountWindows())
-	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_streams", Help: "Streams that are demultiplexed for live outputs."}, log.countStreams)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_memory_bytes", Help: "Frames that live outputs hold."}, func() float64 { return float64(frameBudget.GetUsedBytes()) })
 	for _, name := range []string{"rtmp", "rtmps", "srt"} {
 		s.readers.WithLabelValues(name)

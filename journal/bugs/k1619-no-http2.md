@@ -1,0 +1,21 @@
+# K1619: players in one page shared six connections
+
+**Found by** a tester (a model). Of 12 players of `live.m3u8` in one page, the slowest was 3 to 7 s behind.
+
+**Cause.** Nodes spoke only HTTP/1.1, and each blocking reload held one of a browser's six connections.
+
+**Fix.** The client listener offers HTTP/2 with TLS. Its limits and deadlines assumed one request per connection, so `isolateStreams` gives each request its own:
+
+| With plain `net/http` | Now |
+|---|---|
+| 250 requests count as one connection, and a limit closes them all. | `connlimit.OpenStream` counts and resets each. Those without a token have their own list, since they could flush that of connections without a handshake. |
+| The write deadline resets a follower in a pause of 30 s. | It applies only during a write. |
+| A reset does not release a handler whose client reads nothing. | The connection is closed after 1 s. |
+| A body below its `Content-Length` ends like a whole one. | It is reset. |
+
+The server offers no extended CONNECT, so a browser opens its WebSocket with HTTP/1.1. The Go client offers only that.
+
+**Tests.** `TestEachHTTP2RequestCountsAsAConnection`, `TestWriteDeadlineOfHTTP2EndsOnlyABlockedWrite`, `TestTruncatedHTTP2ReplyIsReset`, `TestConnectionIsNotEvictedWhileAStreamIsActive`.
+The tester's script uses `baton dev`, which has no TLS. In a copy with TLS on the node, all 12 players were 1.5 to 1.8 s behind, and a WebSocket opened from the same page.
+
+**Cost.** A browser repeats a failed request on the same connection until it finds that dead. Behind a TCP load balancer with one URL, it may thus leave a silent node later than with HTTP/1.1. That was not measured.
