@@ -14,6 +14,7 @@ import (
 	"io"
 	"math"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,9 @@ const (
 	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, 4 * time.Second
 	// endTimeout limits the wait for the targets after the end of the broadcast.
 	endTimeout = 15 * time.Second
+	// A server may confirm the publication, and refuse it later by closing. MediaMTX reads 2 s of media, and delays
+	// its refusal by up to 4 s. A connection that lasts acceptanceDuration shows that the server takes the stream.
+	acceptanceDuration = 8 * time.Second
 )
 
 var errDialTimeout = fmt.Errorf("the server has not accepted the stream within %v", dialTimeout)
@@ -37,28 +41,46 @@ var errDialTimeout = fmt.Errorf("the server has not accepted the stream within %
 // Target is the address of a server.
 type Target struct {
 	// Name identifies the target without its secrets.
-	Name    string
-	address *url.URL
+	Name string
+	// dial calls onFailure once the connection has failed or is closed, and onOmission if it cannot carry a track.
+	dial func(ctx context.Context, onFailure func(error), onOmission func(text string)) (connection, error)
 }
 
 // ParseTargets checks the URLs. Its error quotes none.
 func ParseTargets(urls []string) (targets []Target, err error) {
 	for index, text := range urls {
-		address, err := url.Parse(text)
-		switch {
-		case err != nil || address.Hostname() == "" || (address.Scheme != "rtmp" && address.Scheme != "rtmps" && address.Scheme != "srt"):
-			err = errors.New("expected rtmp://HOST/APPLICATION/KEY, rtmps://HOST/APPLICATION/KEY or srt://HOST:PORT")
-		case address.User != nil:
-			err = errors.New("a user name and password are not supported")
-		case address.Scheme == "srt":
-			err = srt.ValidateTarget(address)
-		}
+		server, target, err := parseTarget(text)
 		if err != nil {
 			return nil, fmt.Errorf("the URL of target %d is not valid: %w", index+1, err)
 		}
-		targets = append(targets, Target{fmt.Sprintf("target %d (%s://%s)", index+1, address.Scheme, address.Host), address})
+		target.Name = fmt.Sprintf("target %d (%s://%s)", index+1, server.Scheme, server.Host)
+		targets = append(targets, target)
 	}
 	return targets, nil
+}
+
+func parseTarget(text string) (server *url.URL, target Target, err error) {
+	address, err := rtmp.ParseTargetAddress(text)
+	server = address.Server
+	if err == nil && server.Scheme == "srt" {
+		server, err = url.Parse(text)
+	}
+	switch {
+	case err != nil || server.Hostname() == "" || (server.Scheme != "rtmp" && server.Scheme != "rtmps" && server.Scheme != "srt"):
+		err = errors.New("expected rtmp://HOST/APPLICATION/KEY, rtmps://HOST/APPLICATION/KEY or srt://HOST:PORT")
+	case server.User != nil:
+		err = errors.New("a user name and password are not supported")
+	case server.Scheme == "srt":
+		err = srt.ValidateTarget(server)
+		target.dial = func(ctx context.Context, onFailure func(error), _ func(string)) (connection, error) {
+			return srt.DialTarget(ctx, server, onFailure)
+		}
+	default:
+		target.dial = func(ctx context.Context, onFailure func(error), onOmission func(string)) (connection, error) {
+			return rtmp.DialTarget(ctx, address, onFailure, onOmission)
+		}
+	}
+	return server, target, err
 }
 
 // connection is rtmp.Target or srt.Target.
@@ -68,17 +90,8 @@ type connection interface {
 	Close()
 }
 
-func (t Target) dial(ctx context.Context, onFailure func(error), onOmission func(text string)) (connection, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, dialTimeout, errDialTimeout)
-	defer cancel()
-	if t.address.Scheme == "srt" {
-		return srt.DialTarget(ctx, t.address, onFailure)
-	}
-	return rtmp.DialTarget(ctx, t.address, onFailure, onOmission)
-}
-
 // Run forwards source until its broadcast ends, and closes it. It fails if the source does, or if a target
-// was never reached or cannot carry the stream. report gets one line for each change of a target, from any goroutine.
+// has accepted no connection or cannot carry the stream. report gets one line for each change of a target, from any goroutine.
 func Run(ctx context.Context, source feed.Source, targets []Target, report func(text string)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -93,7 +106,9 @@ func Run(ctx context.Context, source feed.Source, targets []Target, report func(
 	go func() {
 		defer close(allEnded)
 		senders.Wait()
-		cancel()
+		if !slices.Contains(results, nil) { // Otherwise the feed has ended, and its result must not look like a stop.
+			cancel()
+		}
 	}()
 	feedCtx, account := (&feed.Budget{MaxBytes: math.MaxInt64}).OpenAccount(ctx)
 	defer account.Close()

@@ -3,21 +3,26 @@ package forward
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/feed"
+	"github.com/covey-live/baton/internal/media/rtmp"
 	"github.com/covey-live/baton/protocol"
 )
 
 // sender serves one target.
 type sender struct {
 	Target
-	subscription             *feed.Subscription
-	report                   func(text string)
-	lastText                 string
-	hasConnected, hasSkipped bool
+	subscription *feed.Subscription
+	report       func(text string)
+	lastText     string
+	hasSkipped   bool
+	// hasAccepted is set once the target has taken a connection. closeErr is the last failure of one that it had confirmed.
+	hasAccepted bool
+	closeErr    error
 }
 
 func (s *sender) reportChange(text string) {
@@ -58,25 +63,56 @@ func (s *sender) run(ctx context.Context) error {
 }
 
 func (s *sender) explainEnd(lastErr error) error {
-	if s.hasConnected || lastErr == nil {
+	switch {
+	case s.hasAccepted || lastErr == nil:
 		return nil
+	case s.closeErr != nil:
+		return fmt.Errorf("%s has ended every connection within %v: %w", s.Name, acceptanceDuration, s.closeErr)
+	default:
+		return fmt.Errorf("%s was never reached: %w", s.Name, lastErr)
 	}
-	return fmt.Errorf("%s was never reached: %w", s.Name, lastErr)
 }
 
 // sendFrames runs one connection, which starts with frames. It returns nil at the end of the broadcast.
-func (s *sender) sendFrames(ctx context.Context, frames []*demux.Frame) error {
-	ctx, fail := context.WithCancelCause(ctx)
+func (s *sender) sendFrames(runCtx context.Context, frames []*demux.Frame) error {
+	ctx, fail := context.WithCancelCause(runCtx)
 	defer fail(nil)
-	output, err := s.dial(ctx, fail, s.reportChange)
+	dialCtx, cancelDial := context.WithTimeoutCause(ctx, dialTimeout, errDialTimeout)
+	defer cancelDial()
+	output, err := s.dial(dialCtx, fail, s.reportChange)
 	if err != nil {
 		return err
 	}
 	defer output.Close()
 	defer context.AfterFunc(ctx, output.Close)()
-	s.hasConnected, s.hasSkipped = true, false
+	acceptanceTime := time.Now().Add(acceptanceDuration)
 	s.reportChange("connected")
-	for err == nil {
+	err = s.copyFrames(ctx, output, frames)
+	if err == nil && !s.hasAccepted && s.closeErr != nil { // The target may be about to close this connection too.
+		select {
+		case <-time.After(time.Until(acceptanceTime)):
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	hasLasted := !time.Now().Before(acceptanceTime)
+	if err == nil {
+		output.Finish(ctx)
+		if cause := context.Cause(ctx); errors.Is(cause, rtmp.ErrRefused) {
+			err = cause
+		}
+	}
+	isClosedByTarget := err != nil && runCtx.Err() == nil
+	if isClosedByTarget {
+		s.closeErr = err
+	}
+	s.hasAccepted = s.hasAccepted || hasLasted || s.closeErr == nil
+	return err
+}
+
+// copyFrames returns nil at the end of the broadcast.
+func (s *sender) copyFrames(ctx context.Context, output connection, frames []*demux.Frame) (err error) {
+	for s.hasSkipped = false; err == nil; {
 		writeErr := output.WriteFrames(frames)
 		if writeErr != nil {
 			return cmp.Or(context.Cause(ctx), writeErr)
@@ -89,6 +125,5 @@ func (s *sender) sendFrames(ctx context.Context, frames []*demux.Frame) error {
 	if ctx.Err() != nil || !feed.IsEnd(err) {
 		return err
 	}
-	output.Finish(ctx)
 	return nil
 }

@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/url"
-	"strings"
 	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
@@ -21,6 +19,9 @@ import (
 // The transactions of a Target whose results it awaits.
 const connectTransaction, createStreamTransaction = 1, 4
 
+// ErrRefused is wrapped if the server has reported an error.
+var ErrRefused = errors.New("the server reported")
+
 var defaultPorts = map[string]string{"rtmp": "1935", "rtmps": "443"}
 
 // Target is a connection that publishes to another RTMP server. gortmplib's client is not used, because it
@@ -30,30 +31,29 @@ type Target struct {
 	reader *chunkReader
 	// controlWriter belongs to the goroutine that reads.
 	controlWriter *message.Writer
-	streamKey     string
+	address       TargetAddress
 	// closed is closed when the server has closed the connection, or has reported an error.
 	closed chan struct{}
 }
 
-// DialTarget publishes to rtmp(s)://HOST/APPLICATION/KEY. It calls onFailure once the connection has failed or is closed,
+// DialTarget publishes to address. It calls onFailure once the connection has failed or is closed,
 // and onOmission if it cannot carry a track.
-func DialTarget(ctx context.Context, address *url.URL, onFailure func(error), onOmission func(text string)) (*Target, error) {
+func DialTarget(ctx context.Context, address TargetAddress, onFailure func(error), onOmission func(text string)) (*Target, error) {
 	dial := new(net.Dialer).DialContext
-	if address.Scheme == "rtmps" {
+	if address.Server.Scheme == "rtmps" {
 		dial = new(tls.Dialer).DialContext
 	}
-	conn, err := dial(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), defaultPorts[address.Scheme])))
+	conn, err := dial(ctx, "tcp", net.JoinHostPort(address.Server.Hostname(), cmp.Or(address.Server.Port(), defaultPorts[address.Server.Scheme])))
 	if err != nil {
 		return nil, err
 	}
 	counter := bytecounter.NewReadWriter(conn)
-	application, streamKey := splitStreamKey(address)
-	t := &Target{sender: newSender(conn, onOmission), reader: newChunkReader(counter), controlWriter: message.NewWriter(counter, counter.Writer, false), streamKey: streamKey, closed: make(chan struct{})}
+	t := &Target{sender: newSender(conn, onOmission), reader: newChunkReader(counter), controlWriter: message.NewWriter(counter, counter.Writer, false), address: address, closed: make(chan struct{})}
 	t.metadataPrefix = []any{"@setDataFrame"}
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	_, _, err = handshake.DoClient(counter, false, false)
 	if err == nil {
-		err = t.startPublishing(address.Scheme+"://"+address.Host+"/"+application, application)
+		err = t.startPublishing()
 	}
 	isStopped := stop()
 	if !isStopped || err != nil {
@@ -69,19 +69,9 @@ func DialTarget(ctx context.Context, address *url.URL, onFailure func(error), on
 	return t, nil
 }
 
-// splitStreamKey takes the last element of the path, and the query, for the key.
-func splitStreamKey(address *url.URL) (application, streamKey string) {
-	application = strings.TrimPrefix(address.Path, "/")
-	if index := strings.LastIndex(application, "/"); index >= 0 {
-		application, streamKey = application[:index], application[index+1:]
-	}
-	if address.RawQuery != "" {
-		streamKey += "?" + address.RawQuery
-	}
-	return application, streamKey
-}
-
-func (t *Target) startPublishing(serverURL, application string) error {
+func (t *Target) startPublishing() error {
+	application := t.address.application
+	serverURL := t.address.Server.Scheme + "://" + t.address.Server.Host + "/" + application
 	properties := amf0.Object{
 		{Key: "app", Value: application}, {Key: "type", Value: "nonprivate"}, {Key: "flashVer", Value: "FMLE/3.0 (compatible; Baton)"}, {Key: "tcUrl", Value: serverURL},
 	}
@@ -92,7 +82,7 @@ func (t *Target) startPublishing(serverURL, application string) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(t.sendCommand("releaseStream", 2, nil, t.streamKey), t.sendCommand("FCPublish", 3, nil, t.streamKey), t.sendCommand("createStream", createStreamTransaction, nil))
+	err = errors.Join(t.sendCommand("releaseStream", 2, nil, t.address.streamKey), t.sendCommand("FCPublish", 3, nil, t.address.streamKey), t.sendCommand("createStream", createStreamTransaction, nil))
 	if err != nil {
 		return err
 	}
@@ -102,7 +92,7 @@ func (t *Target) startPublishing(serverURL, application string) error {
 	}
 	streamID, _ := result[len(result)-1].(float64)
 	t.writer.streamID = uint32(streamID)
-	err = errors.Join(t.bufferCommand("publish", nil, t.streamKey, "live"), t.flushBuffer())
+	err = errors.Join(t.bufferCommand("publish", nil, t.address.streamKey, "live"), t.flushBuffer())
 	if err == nil {
 		_, err = t.waitForCommand(func(values amf0.Data) bool {
 			return values[0] == "onStatus" && getStatusField(values, "code") == "NetStream.Publish.Start"
@@ -146,7 +136,7 @@ func (t *Target) waitForCommand(isExpected func(amf0.Data) bool) (amf0.Data, err
 		case isExpected(values):
 			return values, nil
 		case isRefusal(values):
-			return nil, fmt.Errorf("the server reported %.200q", t.hideStreamKey(getStatusField(values, "code")+": "+getStatusField(values, "description")))
+			return nil, fmt.Errorf("%w %.200q", ErrRefused, t.address.hideSecrets(getStatusField(values, "code")+": "+getStatusField(values, "description")))
 		}
 	}
 }
@@ -163,20 +153,10 @@ func getStatusField(values amf0.Data, key string) string {
 	return command{arguments: [2]any{values[len(values)-1]}}.getProperty(key)
 }
 
-// hideStreamKey is needed because a server may repeat the key in its reply.
-func (t *Target) hideStreamKey(text string) string {
-	for part := range strings.SplitSeq(t.streamKey, "?") {
-		if part != "" {
-			text = strings.ReplaceAll(text, part, "KEY")
-		}
-	}
-	return text
-}
-
 // Finish ends the publication, and lets the server read everything and close first.
 func (t *Target) Finish(ctx context.Context) {
 	t.writeMutex.Lock()
-	hasFailed := errors.Join(t.bufferCommand("FCUnpublish", nil, t.streamKey), t.bufferCommand("deleteStream", nil, float64(t.writer.streamID)), t.flushBuffer()) != nil
+	hasFailed := errors.Join(t.bufferCommand("FCUnpublish", nil, t.address.streamKey), t.bufferCommand("deleteStream", nil, float64(t.writer.streamID)), t.flushBuffer()) != nil
 	t.writeMutex.Unlock()
 	if hasFailed {
 		return
