@@ -104,7 +104,7 @@ func (c *connection) receivePackets(ctx context.Context) (err error) {
 	}
 	c.buffer.closeDeliveries()
 	if err != nil {
-		c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
+		c.sendShutdown()
 	}
 	return err
 }

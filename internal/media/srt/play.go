@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
-
-	"github.com/datarhei/gosrt/packet"
 
 	"github.com/covey-live/baton/internal/media"
 	"github.com/covey-live/baton/internal/media/demux"
@@ -31,7 +28,7 @@ func serveReader(ctx context.Context, c *connection, handler media.Handler, requ
 		c.isReader, c.inbox = true, make(chan datagram, maxReaderInboxPackets)
 		c.onAccept()
 		c.sendAcceptance()
-		defer c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
+		defer c.sendShutdown()
 		return playStream(ctx, c, subscription)
 	})
 	if !c.isReader {
@@ -45,7 +42,7 @@ func playStream(ctx context.Context, c *connection, subscription *feed.Subscript
 	var receiver sync.WaitGroup
 	defer receiver.Wait()
 	defer cancel(nil)
-	receiver.Go(func() { cancel(output.handleReplies(ctx)) })
+	receiver.Go(func() { cancel(output.handleReplies(ctx, peerTimeout)) })
 	var muxer frameMuxer
 	var err error
 	for err == nil {
@@ -70,15 +67,11 @@ type frameMuxer struct {
 	buffer []byte
 }
 
-// writeFrames passes the packets to send, which must not retain them, in bursts that are burstInterval apart.
+// writeFrames passes the packets to send, which must not retain them, in bursts.
 func (m *frameMuxer) writeFrames(frames []*demux.Frame, send func(burst []byte) error) (err error) {
-	sendFullBurst := func(burst []byte) error {
-		defer time.Sleep(burstInterval)
-		return send(burst)
-	}
 	m.buffer = m.buffer[:0]
 	for _, frame := range frames {
-		m.buffer, err = m.muxer.WritePayload(m.buffer, frame.Payload, burstPackets*maxPayloadBytes, sendFullBurst)
+		m.buffer, err = m.muxer.WritePayload(m.buffer, frame.Payload, burstPackets*maxPayloadBytes, send)
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 const (
 	// maxUnackedPackets, 1.4 MB, allow 50 Mbps at a round trip of 200 ms.
 	maxUnackedPackets = 1024
-	// A keyframe leaves in bursts of burstPackets every burstInterval, about 330 Mbps. At once, it would
+	// A keyframe leaves in bursts of at most burstPackets every burstInterval, about 330 Mbps. At once, it would
 	// overflow the default socket buffer of a receiver.
 	burstPackets, burstInterval = 32, time.Millisecond
 	keepaliveInterval           = time.Second
@@ -33,21 +33,24 @@ const (
 )
 
 var (
-	errReaderClosed = errors.New("the reader closed the connection")
+	errReaderClosed = errors.New("the receiver closed the connection")
+	errStalled      = protocol.Errorf(protocol.CodeTimeout, "the SRT receiver has accepted no packet for %v", peerTimeout)
 	errKeyExhausted = protocol.Errorf(protocol.CodeUnavailable, "the SRT connection has used every sequence number with its key; connect again")
 )
 
 // sender is the sending side of SRT's live mode.
 //
-// It drops no packet. While the oldest unacknowledged one is overdue, or the receiver has no space, it takes no
+// It drops no packet. While the oldest unacknowledged one is overdue, or the path or the receiver has no space, it takes no
 // further data, so a slow reader loses whole frames up to a keyframe and not a part of every frame.
 type sender struct {
 	*connection
 	payloadBytes int
 	// segmentControl makes the kernel split burst into packets. It is nil where that is not possible.
 	segmentControl, burst []byte
-	// latency is the time for which the receiver holds a packet.
-	latency time.Duration
+	// writePacket ignores errors, as the network may also drop the packet.
+	writePacket func(data []byte)
+	// nextSendTime belongs to the goroutine that calls sendData.
+	nextSendTime time.Time
 	// acknowledged has a value after an acknowledgement.
 	acknowledged chan struct{}
 
@@ -59,7 +62,10 @@ type sender struct {
 	sentCount   uint32
 	// windowPackets is the receiver's free space after firstNumber.
 	windowPackets     int
+	congestion        congestionWindow
 	lastKeepaliveTime time.Time
+	// stallDuration has passed since the receiver last took a packet, while unacked was not empty.
+	stallDuration time.Duration
 }
 
 type sentPacket struct {
@@ -67,6 +73,8 @@ type sentPacket struct {
 	firstTime, lastTime time.Time
 	// repeatCount counts the retransmissions that the receiver has requested.
 	repeatCount int
+	// flightCount is the length of unacked with this packet.
+	flightCount int
 }
 
 func newSender(c *connection) *sender {
@@ -75,7 +83,8 @@ func newSender(c *connection) *sender {
 		connection:     c,
 		payloadBytes:   payloadBytes,
 		segmentControl: newSegmentControl(c.sourceControl, headerBytes+payloadBytes),
-		latency:        time.Duration(c.request.SRTHS.RecvTSBPDDelay) * time.Millisecond,
+		congestion:     newCongestionWindow(time.Duration(c.request.SRTHS.RecvTSBPDDelay) * time.Millisecond),
+		writePacket:    func(data []byte) { _, _, _ = c.conn.WriteMsgUDPAddrPort(data, c.sourceControl, c.address) },
 		acknowledged:   make(chan struct{}, 1),
 		firstNumber:    c.request.InitialPacketSequenceNumber,
 		windowPackets:  int(c.request.MaxFlowWindowSize),
@@ -85,6 +94,7 @@ func newSender(c *connection) *sender {
 // sendData blocks while the receiver is slow.
 func (s *sender) sendData(ctx context.Context, data []byte) (err error) {
 	for {
+		time.Sleep(time.Until(s.nextSendTime))
 		waitErr := s.waitUntil(ctx, s.hasCapacity)
 		if waitErr != nil {
 			return waitErr
@@ -93,7 +103,6 @@ func (s *sender) sendData(ctx context.Context, data []byte) (err error) {
 		if err != nil || len(data) == 0 {
 			return err
 		}
-		time.Sleep(burstInterval)
 	}
 }
 
@@ -102,15 +111,16 @@ func (s *sender) sendBurst(data []byte) (rest []byte, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	firstIndex, now := len(s.unacked), time.Now()
-	byteCount := min(len(data), s.payloadBytes*max(min(burstPackets, min(s.windowPackets, maxUnackedPackets)-firstIndex), 1))
+	byteCount := min(len(data), s.payloadBytes*max(min(s.congestion.getBurstPackets(), s.getWindowPackets()-firstIndex), 1))
 	s.burst = s.burst[:0]
 	for payload := range slices.Chunk(data[:byteCount], s.payloadBytes) {
 		encoded, err := s.encodePacket(payload, now)
 		if err != nil {
 			return nil, err
 		}
-		s.burst, s.unacked = append(s.burst, encoded...), append(s.unacked, sentPacket{data: encoded, firstTime: now, lastTime: now})
+		s.burst, s.unacked = append(s.burst, encoded...), append(s.unacked, sentPacket{data: encoded, firstTime: now, lastTime: now, flightCount: len(s.unacked) + 1})
 	}
+	s.nextSendTime = now.Add(s.congestion.getSendDuration(len(s.unacked) - firstIndex))
 	if s.segmentControl != nil {
 		_, _, err := s.conn.WriteMsgUDPAddrPort(s.burst, s.segmentControl, s.address)
 		if err != nil {
@@ -133,7 +143,7 @@ func (s *sender) waitForDelivery(ctx context.Context) error {
 		return err
 	}
 	select {
-	case <-time.After(s.latency + 2*tickInterval):
+	case <-time.After(s.congestion.latency + 2*tickInterval):
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -159,7 +169,11 @@ func (s *sender) waitUntil(ctx context.Context, condition func() bool) error {
 
 // hasCapacity allows one packet into a full window, whose acknowledgement reports when that has space again.
 func (s *sender) hasCapacity() bool {
-	return len(s.unacked) == 0 || (len(s.unacked) < min(s.windowPackets, maxUnackedPackets) && time.Since(s.unacked[0].firstTime) < s.latency+s.getRetransmissionTimeout())
+	return len(s.unacked) == 0 || (len(s.unacked) < s.getWindowPackets() && !s.congestion.isOverdue(&s.unacked[0], time.Now()))
+}
+
+func (s *sender) getWindowPackets() int {
+	return min(s.windowPackets, int(s.congestion.packets), maxUnackedPackets)
 }
 
 func (s *sender) getRetransmissionTimeout() time.Duration {
@@ -198,20 +212,15 @@ func (s *sender) takeBuffer() (buffer []byte) {
 	return buffer[:0]
 }
 
-// writePacket ignores errors, as the network may also drop the packet.
-func (s *sender) writePacket(data []byte) {
-	_, _, _ = s.conn.WriteMsgUDPAddrPort(data, s.sourceControl, s.address)
-}
-
 func (s *sender) retransmitPacket(sent *sentPacket, now time.Time) {
 	s.writePacket(sent.data)
 	sent.lastTime = now
 }
 
-// handleReplies runs until the receiver closes or times out, or ctx ends.
-func (s *sender) handleReplies(ctx context.Context) error {
+// handleReplies runs until the receiver closes, is silent for idleTimeout or takes no packet for peerTimeout, or ctx ends.
+func (s *sender) handleReplies(ctx context.Context, idleTimeout time.Duration) error {
 	var silence time.Duration // It is counted in ticks, which excludes a stall of this process.
-	for ticks := time.Tick(tickInterval); silence < peerTimeout; {
+	for ticks := time.Tick(tickInterval); silence < idleTimeout; {
 		select {
 		case received := <-s.inbox:
 			if received.Header().IsControlPacket && received.Header().ControlType == packet.CTRLTYPE_SHUTDOWN {
@@ -221,13 +230,16 @@ func (s *sender) handleReplies(ctx context.Context) error {
 			received.Decommission()
 			silence = 0
 		case now := <-ticks:
-			s.handleTimers(now)
+			err := s.handleTimers(now)
+			if err != nil {
+				return err
+			}
 			silence += tickInterval
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
-	return errPeerTimeout
+	return protocol.Errorf(protocol.CodeUnavailable, "the SRT receiver sent nothing for %v, not even a shutdown packet", idleTimeout)
 }
 
 func (s *sender) handleReply(received datagram) {
@@ -237,22 +249,27 @@ func (s *sender) handleReply(received datagram) {
 	var losses packet.CIFNAK
 	switch header := received.Header(); {
 	case !header.IsControlPacket:
-	case header.ControlType == packet.CTRLTYPE_HANDSHAKE:
+	case header.ControlType == packet.CTRLTYPE_HANDSHAKE && s.isReader:
 		s.sendAcceptance()
 	case header.ControlType == packet.CTRLTYPE_ACK && received.UnmarshalCIF(&ack) == nil:
-		s.handleAck(header.TypeSpecific, ack)
+		s.handleAck(header.TypeSpecific, ack, received.receivedAt)
 	case header.ControlType == packet.CTRLTYPE_NAK && received.UnmarshalCIF(&losses) == nil:
 		s.retransmitRanges(losses.LostPacketSequenceNumber, time.Now())
+		s.probeTail(time.Now())
 	}
 }
 
-func (s *sender) handleAck(ackNumber uint32, ack packet.CIFACK) {
+func (s *sender) handleAck(ackNumber uint32, ack packet.CIFACK, now time.Time) {
 	if !ack.IsLite {
 		s.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACKACK, TypeSpecific: ackNumber}, &packet.CIFShutdown{}) // Both have only padding.
 	}
 	count := s.findIndex(ack.LastACKPacketSequenceNumber)
 	if count < 0 || count > len(s.unacked) {
 		return
+	}
+	if count > 0 {
+		s.congestion.addAck(s.unacked[:count], now)
+		s.stallDuration = 0
 	}
 	for _, sent := range s.unacked[:count] {
 		s.spare = append(s.spare, sent.data)
@@ -291,6 +308,13 @@ func (s *sender) retransmitRanges(bounds []circular.Number, now time.Time) {
 	}
 }
 
+// probeTail repeats the last packet once a loss has stopped new data. No later packet would reveal that an overflow has also lost the last ones.
+func (s *sender) probeTail(now time.Time) {
+	if last := len(s.unacked) - 1; last >= 0 && !s.hasCapacity() && s.unacked[last].lastTime.Equal(s.unacked[last].firstTime) {
+		s.retransmitPacket(&s.unacked[last], now)
+	}
+}
+
 // getRepeatInterval is at least one round trip. The receiver reports that, so it alone would be no limit.
 func (s *sender) getRepeatInterval(sent *sentPacket) time.Duration {
 	if sent.repeatCount < maxPromptRepeats {
@@ -301,9 +325,15 @@ func (s *sender) getRepeatInterval(sent *sentPacket) time.Duration {
 
 // handleTimers repeats the first and the last packet if they are overdue. No later packet reveals a loss of
 // the last, and a receiver that had no space reports none.
-func (s *sender) handleTimers(now time.Time) {
+func (s *sender) handleTimers(now time.Time) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.unacked) > 0 {
+		s.stallDuration += tickInterval
+	}
+	if s.stallDuration > peerTimeout {
+		return errStalled
+	}
 	if count := len(s.unacked); count > 0 && now.Sub(s.unacked[count-1].lastTime) > s.getRetransmissionTimeout() {
 		for _, index := range slices.Compact([]int{0, count - 1}) {
 			s.retransmitPacket(&s.unacked[index], now)
@@ -313,4 +343,5 @@ func (s *sender) handleTimers(now time.Time) {
 		s.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_KEEPALIVE}, &packet.CIFShutdown{})
 		s.lastKeepaliveTime = now
 	}
+	return nil
 }

@@ -2,7 +2,6 @@ package srt
 
 import (
 	"bytes"
-	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,12 +37,9 @@ func TestMuxerCopiesNoFrameOfAnOddStream(t *testing.T) {
 }
 
 func TestLossReportsRepeatAPacketABoundedNumberOfTimes(t *testing.T) {
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	require.NoError(t, err)
-	require.NoError(t, conn.Close()) // The sender ignores the errors of its writes.
 	first, startTime := circular.New(0, packet.MAX_SEQUENCENUMBER), time.Now()
 	output := &sender{connection: new(connection), firstNumber: first, unacked: []sentPacket{{firstTime: startTime, lastTime: startTime}}}
-	output.conn = conn
+	output.writePacket = func([]byte) {}
 	repeatCount := 0
 	for elapsed := time.Millisecond; elapsed < peerTimeout; elapsed += time.Millisecond {
 		output.retransmitRanges([]circular.Number{first, first.Add(maxUnackedPackets)}, startTime.Add(elapsed))

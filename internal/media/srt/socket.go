@@ -73,3 +73,7 @@ func (c caller) sendControl(header packet.PacketHeader, body packet.CIF) {
 		_, _, _ = c.conn.WriteMsgUDPAddrPort(data.Bytes(), c.sourceControl, c.address)
 	}
 }
+
+func (c caller) sendShutdown() {
+	c.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
+}

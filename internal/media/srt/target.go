@@ -4,20 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"net"
 	"net/url"
-	"time"
 
 	gosrt "github.com/datarhei/gosrt"
 
 	"github.com/covey-live/baton/internal/media/demux"
 )
 
-// Target is a connection that publishes to another SRT listener.
+// Target is a connection that publishes to another SRT listener. It has the sender of a reader, because that of gosrt
+// drops late packets, and so damages every picture on a link below the bitrate.
 type Target struct {
-	conn  gosrt.Conn
-	muxer frameMuxer
-	// closed is closed once the connection is.
+	output *sender
+	muxer  frameMuxer
+	// ctx ends with the connection. closed is closed once its goroutines have ended.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 	closed chan struct{}
 }
 
@@ -40,7 +42,7 @@ func parseTargetOptions(address *url.URL) (gosrt.Config, error) {
 	if err != nil { // Its error may quote a secret.
 		return config, errors.New("the query has an invalid SRT option")
 	}
-	config.PayloadSize = maxPayloadBytes
+	config.PayloadSize = gosrt.MIN_PAYLOAD_SIZE // The sender derives it from the MSS.
 	return config, config.Validate()
 }
 
@@ -50,62 +52,44 @@ func DialTarget(ctx context.Context, address *url.URL, onFailure func(error)) (*
 	if err != nil {
 		return nil, err
 	}
-	conn, err := gosrt.DialWithContext(ctx, "srt", address.Host, config)
+	c, inputClosed, err := openCaller(ctx, address.Host, config)
 	if err != nil {
 		return nil, err
 	}
-	t := &Target{conn: conn, closed: make(chan struct{})}
+	closeSocket := func() {
+		c.conn.Close()
+		<-inputClosed
+	}
+	err = c.callListener(ctx, config)
+	if err != nil {
+		closeSocket()
+		return nil, err
+	}
+	t := &Target{output: newSender(c), closed: make(chan struct{})}
+	t.ctx, t.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	go func() {
 		defer close(t.closed)
-		_, _ = io.Copy(io.Discard, conn) // gosrt reports every close as io.EOF.
-		onFailure(errors.New("the connection has closed or timed out"))
+		defer closeSocket()
+		t.cancel(fmt.Errorf("the connection has ended: %w", t.output.handleReplies(t.ctx, config.PeerIdleTimeout)))
+		onFailure(context.Cause(t.ctx))
+		c.sendShutdown()
 	}()
 	return t, nil
 }
 
-// WriteFrames blocks while maxUnackedPackets are unsent or unacknowledged, where gosrt would fail or drop packets.
+// WriteFrames blocks while the listener is slow.
 func (t *Target) WriteFrames(frames []*demux.Frame) error {
-	defer time.Sleep(burstInterval)
-	return t.muxer.writeFrames(frames, func(burst []byte) error {
-		t.waitForSendBuffer(context.Background(), maxUnackedPackets/2)
-		_, err := t.conn.Write(burst)
-		if err != nil {
-			return fmt.Errorf("the connection has closed: %w", err)
-		}
-		return nil
-	})
+	return t.muxer.writeFrames(frames, func(burst []byte) error { return t.output.sendData(t.ctx, burst) })
 }
 
-func (t *Target) waitForSendBuffer(ctx context.Context, maxPacketCount uint64) (statistics gosrt.Statistics) {
-	for t.conn.Stats(&statistics); statistics.Instantaneous.PktSendBuf > maxPacketCount; t.conn.Stats(&statistics) {
-		hasElapsed := t.sleep(ctx, tickInterval)
-		if !hasElapsed {
-			break
-		}
-	}
-	return statistics
-}
-
-// sleep reports false if the connection or ctx has ended.
-func (t *Target) sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-t.closed:
-	case <-ctx.Done():
-	}
-	return false
-}
-
-// Finish waits until the listener has delivered everything, because it discards what it holds at a close.
+// Finish waits until the listener has delivered everything, or ctx ends.
 func (t *Target) Finish(ctx context.Context) {
-	t.sleep(ctx, tickInterval) // gosrt queues a write before its send buffer.
-	statistics := t.waitForSendBuffer(ctx, 0)
-	t.sleep(ctx, time.Duration(statistics.Instantaneous.MsSendTsbPdDelay)*time.Millisecond+2*tickInterval)
+	defer context.AfterFunc(ctx, func() { t.cancel(context.Cause(ctx)) })()
+	_ = t.output.waitForDelivery(t.ctx) // onFailure gets the error.
 }
 
 // Close may be called concurrently with the other methods, and interrupts them.
 func (t *Target) Close() {
-	t.conn.Close()
+	t.cancel(net.ErrClosed)
 	<-t.closed
 }
