@@ -91,3 +91,15 @@ func TestMP4OmitsAPictureThatItsRangeCuts(t *testing.T) {
 	cluster.waitForCommit(node, "news", len(input))
 	requirePictureCount(cutOffset, 50)
 }
+
+func TestMP4KeepsMP2AndNamesAnOmittedTrack(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.publishBytes(cluster.Nodes, "news", readFile(t, encodeClip(t, 1, h264Options+"-map 1 -map 1 -c:a mp2 ")))
+	_, header, body := cluster.openWithHeaders("/v1/streams/news/data?format=mp4")
+	require.Len(t, mediatest.HashDecodedFrames(t, readAll(t, body)), 2)
+	require.Equal(t, "audio 2 (MP2)", header.Get(protocol.OmittedTracksHeader))
+	reader := cluster.startClient(cluster.Nodes, "read", "news", "--format", "mp4")
+	reader.requireSuccess()
+	require.Contains(t, string(reader.stderr.getBytes()), "omits these tracks, which --format raw has: audio 2 (MP2)")
+}

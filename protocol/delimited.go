@@ -23,6 +23,9 @@ const BroadcastOffsetHeader = "Baton-Broadcast-Offset"
 // IncompleteHeader is "true" in a reply that ends before the requested range does, if more may arrive.
 const IncompleteHeader = "Baton-Incomplete"
 
+// OmittedTracksHeader names the tracks of the stream that an MP4 file lacks, such as "audio 2 (AAC)".
+const OmittedTracksHeader = "Baton-Omitted-Tracks"
+
 const delimiterBytes = 4
 
 var errTruncatedBody = fmt.Errorf("body ends before its last frame: %w", io.ErrUnexpectedEOF)

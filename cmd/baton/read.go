@@ -52,7 +52,7 @@ func newReadCommand() *cobra.Command {
 			case format == "raw":
 				return copyStream(command.Context(), command.OutOrStdout(), command.ErrOrStderr(), config, arguments[0], &options)
 			case format == "mp4" || format == "thumbnail":
-				return copyMP4(command.Context(), command.OutOrStdout(), config, arguments[0], options, format == "thumbnail")
+				return copyMP4(command.Context(), command.OutOrStdout(), command.ErrOrStderr(), config, arguments[0], options, format == "thumbnail")
 			default:
 				return fmt.Errorf("--format is %q, expected raw, mp4 or thumbnail", format)
 			}

@@ -14,7 +14,7 @@ import (
 
 // copyMP4 converts on the client, whose two reads can each change nodes. As a raw read does, it writes
 // what an incomplete range has, and then fails.
-func copyMP4(ctx context.Context, output io.Writer, config client.Config, stream string, options client.ReaderOptions, isThumbnail bool) error {
+func copyMP4(ctx context.Context, output, diagnostics io.Writer, config client.Config, stream string, options client.ReaderOptions, isThumbnail bool) error {
 	listRange := func(start, end protocol.Offset) mp4.Chunks {
 		return listChunks(ctx, config, stream, client.ReaderOptions{Offset: start, Range: client.ReadRange{EndOffset: end}, Timeout: options.Timeout, OnDisconnect: options.OnDisconnect})
 	}
@@ -30,6 +30,9 @@ func copyMP4(ctx context.Context, output io.Writer, config client.Config, stream
 	}, func(offset protocol.Offset) mp4.Chunks { return listRange(offset, offset+1) }, isThumbnail, func(int) error { return context.Cause(ctx) })
 	if err == nil {
 		defer file.Close()
+		if tracks := file.Omitted.String(); tracks != "" {
+			fmt.Fprintf(diagnostics, "warning: the MP4 file omits these tracks, which --format raw has: %s\n", tracks)
+		}
 		input, converted := io.Pipe()
 		defer input.Close()
 		go func() { converted.CloseWithError(file.Write(converted, listRange(file.Start, file.End))) }()

@@ -98,8 +98,8 @@ func (s *sender) sendFrames(runCtx context.Context, frames []*demux.Frame) error
 	hasLasted := !time.Now().Before(acceptanceTime)
 	if err == nil {
 		output.Finish(ctx)
-		if cause := context.Cause(ctx); errors.Is(cause, rtmp.ErrRefused) {
-			err = cause
+		if errors.Is(context.Cause(ctx), rtmp.ErrRefused) {
+			err = context.Cause(ctx)
 		}
 	}
 	isClosedByTarget := err != nil && runCtx.Err() == nil

@@ -86,7 +86,6 @@ func (c *connection) callListener(ctx context.Context, config gosrt.Config) erro
 		if err != nil {
 			return err
 		}
-		request.EncryptionField = request.SRTKM.KLen / 8
 	}
 	reply, err = c.exchangeHandshake(ctx, request)
 	if err != nil {
@@ -131,11 +130,16 @@ func checkAcceptance(request, reply packet.CIFHandshake) error {
 
 // exchangeHandshake repeats request until a reply has its type, or rejects it.
 func (c *connection) exchangeHandshake(ctx context.Context, request packet.CIFHandshake) (packet.CIFHandshake, error) {
+	const keyLengthIndex = 5
 	c.sendReply(&request)
 	for ticks := time.Tick(handshakeInterval); ; {
 		var reply packet.CIFHandshake
 		select {
 		case received := <-c.inbox:
+			// libsrt advertises no key length unless it has that setting, which gosrt's parser takes for 16 bytes.
+			if data := received.Data(); request.HasKM && len(data) > keyLengthIndex {
+				data[keyLengthIndex] = byte(request.SRTKM.KLen / 8)
+			}
 			isValid := isHandshake(received) && received.UnmarshalCIF(&reply) == nil
 			if isValid && reply.HandshakeType.IsRejection() {
 				return reply, &gosrt.RejectionError{Reason: gosrt.RejectionReason(reply.HandshakeType)}

@@ -2,6 +2,7 @@ package srt
 
 import (
 	"context"
+	"encoding/binary"
 	"net"
 	"net/url"
 	"sync/atomic"
@@ -28,6 +29,9 @@ func TestTargetDeliversEveryFrameAlthoughPacketsAreLost(t *testing.T) {
 	address, recorder := startListener(t, passphrase)
 	var datagramCount atomic.Int32
 	relay := startRelay(t, address, func(datagram []byte) (time.Duration, bool) {
+		if isReply := binary.BigEndian.Uint32(datagram[12:]) != 0; isReply && binary.BigEndian.Uint32(datagram) == 1<<31 {
+			datagram[headerBytes+5] = 0 // The handshake of libsrt has no key length by default.
+		}
 		messageNumber, isRetransmitted := parseDataHeader(datagram)
 		return 0, datagramCount.Add(1) == 1 || (messageNumber%7 == 3 && !isRetransmitted) // The first is a handshake.
 	})

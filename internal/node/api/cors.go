@@ -15,6 +15,7 @@ var (
 	exposedHeaders = strings.Join([]string{
 		"Accept-Ranges", "Age", "Content-Range", "Date", "ETag", "Retry-After",
 		protocol.StartOffsetHeader, protocol.BroadcastOffsetHeader, protocol.IncompleteHeader, protocol.CutBacklogHeader, protocol.LiveEpochHeader,
+		protocol.OmittedTracksHeader,
 	}, ", ")
 )
 

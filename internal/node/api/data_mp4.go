@@ -181,6 +181,9 @@ func writeMP4Header(w http.ResponseWriter, stream string, file *mp4.File, hasFix
 	header.Set("Content-Disposition", fmt.Sprintf(`inline; filename="%s-%d.mp4"`, stream, file.Start))
 	header.Set("Content-Length", strconv.FormatUint(selected.last+1-selected.first, 10))
 	header.Set(protocol.StartOffsetHeader, strconv.FormatUint(uint64(file.Start), 10))
+	if tracks := file.Omitted.String(); tracks != "" {
+		header.Set(protocol.OmittedTracksHeader, tracks)
+	}
 	w.WriteHeader(status)
 	return selected, nil
 }
