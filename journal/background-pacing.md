@@ -24,7 +24,7 @@ The work itself is necessary: each segment that was sealed during the outage nee
 
 - **It starts slowly,** because a delay is known only after the work has arrived, and all coordinators begin together.
 - **The rates scale with the load:** they are higher in proportion below 64 open segments, and unlimited without any. An idle cluster repairs as before.
-- **The least rate drains the backlog in 2 minutes.** A fixed one could stay below the rate of new seals for as long as one node is slow.
+- **The least rate grows until no job waits.** A fixed one could stay below the rate of new seals for as long as one node is slow. The figures below are of a rule that [starved](bugs/k2022-paced-work-starves.md) the lower priorities.
 - **Not paced** is what has a deadline or a risk: a segment with one copy or one region, a deletion, an elapsed reconnect window, a first expiry, and a scan for a change of membership.
 - **Nothing starts without a reachable majority,** since its retransmissions would arrive together at the return.
 - Catch-up is not paced, because takeovers wait for its votes. Anti-entropy has one page in flight per peer. Uploads have their own slots.

@@ -28,6 +28,8 @@ type coordinator struct {
 	scanAuditCount int
 	// Until promptScansUntil, no scan waits for an unreachable node to return.
 	promptScansUntil time.Duration
+	// Until unpacedScansUntil, an operator waits for the scans.
+	unpacedScansUntil time.Duration
 	// tasks has the streams that are live, changed recently, or need work soon.
 	tasks                               env.OrderedMap[string, *streamTask]
 	localInspections, quorumInspections workQueue[string]

@@ -11,6 +11,7 @@ type workQueue[K comparable] struct {
 	// freeSlots is what all running jobs leave, and freeFirstSlots what those that started with priority 0 leave.
 	freeSlots, freeFirstSlots int
 	jobs                      map[K]jobState
+	lastID                    uint64
 	waiting                   [lowestPriority + 1][]job[K]
 	// mayStart, if not nil, can postpone the first of waitingCount jobs and all after it. It then calls retry later.
 	mayStart func(key K, priority, waitingCount int, retry func()) bool
@@ -20,10 +21,13 @@ type jobState struct {
 	// priority is the most urgent one with which the job was added, even after its start.
 	priority  int
 	isRunning bool
+	// id is that of the key's latest job. An entry of workQueue.waiting with another one has been replaced.
+	id uint64
 }
 
 type job[K comparable] struct {
 	key K
+	id  uint64
 	// weight is the number of slots that the job takes. It starts once one is free.
 	weight int
 	// run calls release once, in a later event.
@@ -43,14 +47,15 @@ func (q *workQueue[K]) addJob(key K, priority int, run func(release func())) boo
 func (q *workQueue[K]) addWeightedJob(key K, priority, weight int, run func(release func())) bool {
 	priority = clampPriority(priority)
 	if existing, found := q.jobs[key]; found && (existing.isRunning || existing.priority <= priority) {
-		q.jobs[key] = jobState{min(existing.priority, priority), existing.isRunning}
+		q.jobs[key] = jobState{min(existing.priority, priority), existing.isRunning, existing.id}
 		return true
 	}
 	if len(q.waiting[priority]) == maxWaitingJobs {
 		return false
 	}
-	q.jobs[key] = jobState{priority: priority}
-	q.waiting[priority] = append(q.waiting[priority], job[K]{key, weight, run})
+	q.lastID++
+	q.jobs[key] = jobState{priority: priority, id: q.lastID}
+	q.waiting[priority] = append(q.waiting[priority], job[K]{key, q.lastID, weight, run})
 	q.startJobs()
 	return true
 }
@@ -87,7 +92,7 @@ func (q *workQueue[K]) startJobs() {
 	for priority := range q.waiting {
 		for (q.freeSlots > 0 || priority == 0 && q.freeFirstSlots > 0) && len(q.waiting[priority]) > 0 {
 			next := q.waiting[priority][0]
-			isReplaced := q.jobs[next.key] != (jobState{priority: priority}) || !q.hasJob(next.key) // By a more urgent job.
+			isReplaced := q.jobs[next.key].id != next.id
 			if !isReplaced && q.mayStart != nil && !q.mayStart(next.key, priority, q.countWaitingJobs(), q.startJobs) {
 				return
 			}
@@ -97,7 +102,7 @@ func (q *workQueue[K]) startJobs() {
 				continue
 			}
 			q.addFreeSlots(priority, -next.weight)
-			q.jobs[next.key] = jobState{priority, true}
+			q.jobs[next.key] = jobState{priority, true, next.id}
 			next.run(func() {
 				q.addFreeSlots(priority, next.weight)
 				delete(q.jobs, next.key)

@@ -44,3 +44,19 @@ func TestMostUrgentJobWaitsOnlyForOthersOfItsPriority(t *testing.T) {
 	releases["first"]()
 	require.Equal(t, []string{"slow", "first", "second"}, started)
 }
+
+func TestReplacedJobNeverRunsForALaterOneOfItsKey(t *testing.T) {
+	queue := newWorkQueue[string](1)
+	var started []string
+	releases := map[string]func(){}
+	addJob := func(key, name string, priority int) {
+		queue.addJob(key, priority, func(release func()) { started, releases[name] = append(started, name), release })
+	}
+	addJob("other", "other", 1)
+	addJob("news", "replaced", 1)
+	addJob("news", "urgent", 0)
+	releases["urgent"]()
+	addJob("news", "later", 1)
+	releases["other"]()
+	require.Equal(t, []string{"other", "urgent", "later"}, started)
+}

@@ -13,8 +13,9 @@ const (
 	minRoundRate = 3
 	// A node with fewer open segments than fullLoadSegmentCount has less to delay, so its rates are higher in proportion.
 	fullLoadSegmentCount = 64
-	// maxDrainTime raises the least rate with the backlog, so that it exceeds any lasting rate of new jobs.
-	maxDrainTime = 2 * time.Minute
+	// Beside a delayed node, the least rate grows by the factor e in each yieldTime until no job waits. A passing delay
+	// thus gets few jobs, and a lasting one holds no backlog for long, whatever its size, its priorities and its new jobs.
+	yieldTime = 5 * time.Second
 	// pacerIdleTimeout without a job returns to minRoundRate.
 	pacerIdleTimeout = 2 * time.Second
 	// pacerBurst is the time whose jobs may start together, and so share their batches.
@@ -35,9 +36,9 @@ type Pacer struct {
 	// addedRate is the part of the rate above minRoundRate.
 	addedRate float64
 	startedAt time.Duration
-	// peakWaitingCount is the highest since no job waited.
-	peakWaitingCount int
-	timer            env.Timer
+	// yieldedRoundCount is the cost of the jobs that have started beside a delayed node since no job waited.
+	yieldedRoundCount float64
+	timer             env.Timer
 	// waiting holds the jobs of RunJob.
 	waiting []pacedJob
 }
@@ -74,8 +75,8 @@ func (p *Pacer) TryStart(nodes []topology.NodeID, waitingCount int, retry func()
 	if isDelayed || now > p.startedAt+pacerIdleTimeout {
 		p.addedRate = 0
 	}
-	p.peakWaitingCount = max(p.peakWaitingCount, waitingCount)
-	interval := min(time.Duration(load*p.roundCount/(minRoundRate+p.addedRate)*float64(time.Second)), maxDrainTime/time.Duration(p.peakWaitingCount))
+	rate := minRoundRate + max(p.addedRate, p.yieldedRoundCount/yieldTime.Seconds())
+	interval := time.Duration(load * p.roundCount / rate * float64(time.Second))
 	dueAt := p.startedAt + interval
 	if now < dueAt {
 		if p.timer == nil {
@@ -88,7 +89,9 @@ func (p *Pacer) TryStart(nodes []topology.NodeID, waitingCount int, retry func()
 	}
 	p.startedAt, p.addedRate = max(dueAt, now-pacerBurst), p.addedRate+minRoundRate*interval.Seconds()
 	if waitingCount == 1 {
-		p.peakWaitingCount = 0
+		p.yieldedRoundCount = 0
+	} else if isDelayed {
+		p.yieldedRoundCount += p.roundCount
 	}
 	return true
 }

@@ -63,13 +63,13 @@ func TestPacerDelaysNoJobOfIdleNodes(t *testing.T) {
 
 func TestPacerStartsSlowlyAndYieldsToDelayedPeer(t *testing.T) {
 	j := newPacedJobs(fullLoadSegmentCount)
-	j.addJobs(300)
+	j.addJobs(1000)
 	require.LessOrEqual(t, j.countStarts(time.Second), 2*minRoundRate)
 	j.RunFor(4 * time.Second)
 	require.GreaterOrEqual(t, j.countStarts(time.Second), 5*minRoundRate)
 
 	stopDelay := j.delayPeer()
-	require.InDelta(t, 10*minRoundRate, j.countStarts(10*time.Second), 3)
+	require.InDelta(t, 3*minRoundRate, j.countStarts(2*time.Second), 2)
 	stopDelay()
 	j.RunFor(7 * time.Second)
 	require.GreaterOrEqual(t, j.countStarts(time.Second), 4*minRoundRate)
@@ -85,9 +85,25 @@ func TestPacerStartsSlowlyAgainAfterIdleTime(t *testing.T) {
 }
 
 func TestPacerDrainsAnyBacklogBesideDelayedPeer(t *testing.T) {
-	j := newPacedJobs(fullLoadSegmentCount)
-	j.delayPeer()
-	j.addJobs(20_000)
-	j.RunFor(maxDrainTime + time.Second)
-	require.Equal(t, 20_000, j.startCount)
+	for jobCount, timeout := range map[int]time.Duration{100: 11 * time.Second, 600: 20 * time.Second, 20_000: 40 * time.Second} {
+		j := newPacedJobs(fullLoadSegmentCount)
+		j.delayPeer()
+		j.addJobs(jobCount)
+		require.Less(t, j.countStarts(5*time.Second), 10*minRoundRate)
+		j.RunFor(timeout - 5*time.Second)
+		require.Equal(t, jobCount, j.startCount)
+	}
+}
+
+// A queue with priorities starts its least urgent job only when no other waits.
+func TestPacerEmptiesItsQueueAtAnyRateOfNewJobs(t *testing.T) {
+	for _, jobsPerSecond := range []int{5, 50, 500} {
+		j := newPacedJobs(fullLoadSegmentCount)
+		j.delayPeer()
+		j.addJobs(100)
+		for start := j.Now(); len(j.pacer.waiting) > 0; j.RunFor(time.Second / 5) {
+			require.Less(t, j.Now()-start, 45*time.Second, "jobsPerSecond=%d", jobsPerSecond)
+			j.addJobs(jobsPerSecond / 5)
+		}
+	}
 }
