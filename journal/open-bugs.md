@@ -5,14 +5,8 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 
 | ID | Symptom | Cause | Test |
 |---|---|---|---|
-| K1300 | An MP4 ends with an unfinished picture | Nothing marks the end of a picture that fills its last packet. | `mp4.TestKnownIssueFileOmitsAPictureThatItsPublisherNeverFinished` |
-| K1600 | An MP4's audio is early after a gap | `mp4.computeDuration` expresses a gap as one long sample, which a decoder plays at its normal length. | `mp4.TestKnownIssueAudioGapIsFilledWithSamples` |
 | K1601 | An MP4 has the wrong speed after a new sample rate | `track.setFormat` only adds a sample description, which Chromium ignores. | None |
-| K1603 | A picture with a repeated decode time is dropped | `Demuxer.addPacket` takes an equal time for a continuation. | `demux.TestKnownIssuePictureWithARepeatedDecodeTimeIsKept` |
-| K1604 | One late timestamp removes audio or freezes video | `Timeline.ShiftFrame` drops or delays every frame below the track's highest time. | `demux.TestKnownIssueOneLatePictureDelaysNoOther`, `demux.TestKnownIssueOneLateAudioFrameRemovesNoOther` |
-| K1605 | Pictures after a video pause are late | `Demuxer.scanChunk` restarts the clock at each split, and `completePES` adds a presentation delay that already spans the pause. | `demux.TestKnownIssuePicturesAfterAVideoPauseKeepTheirTimes` |
-| K1606 | B-frames without decode times lose their times | `Timeline.ShiftFrame` raises each presentation time to the decode time. | `demux.TestKnownIssueReorderedPicturesWithoutDecodeTimesKeepTheirTimes` |
-| K1607 | Pictures that straddle or share PES packets are wrong | The demultiplexer delimits pictures by timestamp, and not by NAL headers. | `mp4.TestKnownIssueEachPictureIsOneSample`, `mp4.TestKnownIssuePicturesThatStraddlePESPacketsAreIntact` |
+| K1607 | An output that joins after parameter sets that were sent once has no video | A `Demuxer` has only the sets since its first chunk. | None |
 | K1608 | An odd or damaged SPS is refused | `Formats.EncodeInit` and `flv.encodeConfiguration` let a strict library parse the whole SPS, and its error ends the output. | `mp4.TestKnownIssueOneDamagedSPSCostsOnlyItsGroup`, `mp4.TestKnownIssueSPSThatEndsWithinItsVUIIsAccepted` |
 | K1609 | Anamorphic video is distorted | `Formats.EncodeInit` writes no `pasp` box, and the coded size into `tkhd`. | `mp4.TestKnownIssueInitializationSegmentHasTheAspectRatio` |
 | K1610 | MP4 omits AAC with a program config element | `parseADTSHeader` does not read the element, so `mp4.CheckFrame` finds no channels. | `mp4.TestKnownIssueFileKeepsAACWithAProgramConfigElement` |

@@ -141,12 +141,11 @@ func (v *video) matchesInput(frame history.Frame) bool {
 	return frame.Checksum == v.checksums[frame.FrameID]
 }
 
-// checkFrames reports whether every frame of o is one that a session wrote. Only a file may end with an unfinished picture.
+// checkFrames reports whether every frame of o is one that a session wrote.
 func (v *video) checkFrames(o output) bool {
 	v.expect("reply_is_well_formed", o.FormatError == "", "%v: %s", o, o.FormatError)
 	for index, frame := range o.Frames {
-		mayBeTruncated := o.Kind == history.MP4 && !frame.IsAudio && (index+1 == len(o.Frames) || o.Frames[index+1].IsAudio)
-		matches := v.matchesInput(frame) && (mayBeTruncated || frame.Length == frame.GetLength())
+		matches := v.matchesInput(frame) && frame.Length == frame.GetLength()
 		v.expect("output_matches_input", matches, "%v has %+v at position %d, expected %d bytes", o, frame, index, frame.GetLength())
 		if !matches {
 			return false
@@ -250,6 +249,10 @@ func (v *video) mayBeSlow(o output, interval history.Interval) bool {
 }
 
 func (v *video) checkSynchronization(o output, pictures, audio []history.Frame) {
+	maxErrorTicks := int64(roundingTicks)
+	if o.Kind == history.HLS { // Its audio frames are at multiples of their duration.
+		maxErrorTicks += history.AudioFrameTicks / 2
+	}
 	shifts := map[history.FrameID]int64{}
 	for _, picture := range pictures {
 		shifts[picture.FrameID] = picture.PresentationTicks - picture.GetTicks()
@@ -258,7 +261,7 @@ func (v *video) checkSynchronization(o output, pictures, audio []history.Frame) 
 		shift, hasPicture := shifts[history.FrameID{ContentSeed: frame.ContentSeed, Index: int(frame.GetTicks() / history.VideoFrameTicks)}]
 		if hasPicture {
 			errorTicks := subtractTicks(frame.PresentationTicks-frame.GetTicks(), shift)
-			v.expect("output_tracks_are_in_sync", isWithin(errorTicks, roundingTicks), "%v has %+v, which is %d ticks after its picture", o, frame, errorTicks)
+			v.expect("output_tracks_are_in_sync", isWithin(errorTicks, maxErrorTicks), "%v has %+v, which is %d ticks after its picture", o, frame, errorTicks)
 		}
 	}
 }

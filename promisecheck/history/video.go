@@ -137,6 +137,14 @@ func (id FrameID) GenerateFrame() []byte {
 	return frame
 }
 
+// silentFrame is stereo AAC without any scale factor band.
+var silentFrame = []byte{0x20, 0, 0, 0, 0, 0, 0x0e}
+
+// IsSilence reports whether the frame is silent audio, which no session writes.
+func (f Frame) IsSilence() bool {
+	return f.IsAudio && f.Length == len(silentFrame) && f.Checksum == ComputeChecksum(silentFrame)
+}
+
 // DescribeFrame returns the record of payload, without its times.
 func DescribeFrame(payload []byte, isAudio bool) Frame {
 	frame := Frame{FrameID: FrameID{IsAudio: isAudio}, Length: len(payload), Checksum: ComputeChecksum(payload)}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -154,8 +155,9 @@ func (a *actor) newDemuxer(output *history.Output) *media.Demuxer {
 	}}
 }
 
+// addFrames omits the silence that fills the gaps between sessions.
 func (a *actor) addFrames(output *history.Output, frames ...history.Frame) {
-	for _, frame := range frames {
+	for _, frame := range slices.DeleteFunc(frames, history.Frame.IsSilence) {
 		frame.At = a.History.Now()
 		output.Frames = append(output.Frames, frame)
 	}

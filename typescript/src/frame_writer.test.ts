@@ -27,7 +27,8 @@ function extractVideo(chunks: { payload: Uint8Array }[]): Buffer[] {
       assert.equal(packet[3]! & 0x0f, counter++ % 16);
       parts.push(packet.subarray(packet[3]! & 0x20 ? 5 + packet[4]! : 4));
     }
-    return Buffer.concat(parts).subarray(19);
+    const pes = Buffer.concat(parts);
+    return pes.subarray(9 + pes[8]!);
   });
 }
 

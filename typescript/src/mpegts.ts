@@ -102,6 +102,8 @@ export class Muxer {
     // The stream may have earlier packets, so the first of each PID has discontinuity_indicator.
     if (packetCount === 0) firstField[0]! |= 0x80;
     const firstFieldBytes = firstField[0] === 0 ? 0 : 1 + firstField.length;
+    // After one more byte of header, the stuffing of the last packet shows that the picture is whole.
+    if (pid === videoPid && (firstFieldBytes + payload.length) % bodyBytes === 0) payload = extendPesHeader(payload);
     const packets = new Uint8Array(Math.ceil((firstFieldBytes + payload.length) / bodyBytes) * packetBytes).fill(0xff);
     for (let start = 0, payloadIndex = 0; start < packets.length; start += packetBytes, packetCount++) {
       const isFirst = start === 0;
@@ -115,6 +117,14 @@ export class Muxer {
     this.packetCounts.set(pid, packetCount);
     return packets;
   }
+}
+
+function extendPesHeader(pes: Uint8Array): Uint8Array {
+  const lengthIndex = 8;
+  const headerEnd = lengthIndex + 1 + pes[lengthIndex]!;
+  const extended = concatenate([pes.subarray(0, headerEnd), [0xff], pes.subarray(headerEnd)]);
+  extended[lengthIndex]!++;
+  return extended;
 }
 
 function concatenate(parts: ArrayLike<number>[]): Uint8Array {

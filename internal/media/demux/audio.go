@@ -49,7 +49,7 @@ func (d *Demuxer) parseAudio(t *track, whole Frame) error {
 		frame.PresentationTicks, frame.DurationTicks = frame.DecodeTicks, int64(header.sampleCount)*mpegts.ClockRate/rate
 		d.queueFrame(t, frame)
 		data, sampleCount = data[header.frameBytes:], sampleCount+header.sampleCount
-		t.pes.decodeTicks = frame.DecodeTicks + frame.DurationTicks
+		t.times.endTicks = frame.DecodeTicks + frame.DurationTicks
 	}
 	return nil
 }

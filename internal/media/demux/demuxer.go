@@ -1,10 +1,12 @@
 // Package demux splits the chunks of a stream into frames, for every output. It does no I/O.
 //
 // Invariants:
-//   - The frames that start between two chunks with flags are consecutive in the result. Their bytes and
-//     times do not depend on the flagged chunk at which the Demuxer started.
+//   - The frames that start between two chunks with flags are consecutive in the result. Their bytes and times do
+//     not depend on the flagged chunk at which the Demuxer started, except for faults of the first few timestamps.
 //   - Video starts at a keyframe, also after a discontinuity. A keyframe has its parameter sets.
-//   - Times are those of the input, unwrapped like the timestamps of its chunks. Timeline joins the sessions.
+//   - Times are those of the input, unwrapped like the timestamps of its chunks, without jumps and outliers. The
+//     decode times of a session's pictures increase, and may therefore exceed their presentation times.
+//   - Timeline joins the sessions. It and AudioGrid make the audio gapless, so that muxers only serialize.
 //   - The work is linear in the input. Frames are passed on as they complete, so their size does not add up over a chunk.
 package demux
 
@@ -22,6 +24,8 @@ const (
 	maxBytesBeforeProgram = 8 << 20
 	// maxQueuedFrames wait for a PES packet that started before their flagged chunk. It is then ended.
 	maxQueuedFrames = 64
+	// maxHeldFrames and maxHeldBytes wait for the timestamps that decide their times. They exceed maxOutlierTicks of usual streams.
+	maxHeldFrames, maxHeldBytes = 256, 4 << 20
 	// maxPendingMarks are the keyframe flags of 9 hours.
 	maxPendingMarks = 1 << 14
 )
@@ -36,6 +40,9 @@ type VisitFunc func(Frame) error
 
 // Demuxer takes consecutive chunks. After an error, every call returns that error. The zero value is ready for use.
 type Demuxer struct {
+	// WaitsForNextPicture is for a file. A picture then never ends with its chunk, which a muxer may do only at times.
+	WaitsForNextPicture bool
+
 	// visit is that of the current call.
 	visit     VisitFunc
 	err       error
@@ -50,10 +57,13 @@ type Demuxer struct {
 	earlyBytes  int
 	tracks      [MaxTrackCount]track
 
-	// clock restarts at each flagged chunk, near chunkTicks.
-	clock           mpegts.Clock
-	hasClockStarted bool
-	chunkTicks      int64
+	// clock restarts with each session, near chunkTicks. That and receiptTime belong to the current chunk.
+	clock                   mpegts.Clock
+	hasClockStarted         bool
+	chunkTicks, receiptTime int64
+	// pictureTicks is the decode time of the session's last picture that visit has got, if hasPicture.
+	pictureTicks int64
+	hasPicture   bool
 
 	// markCount counts the flagged chunks. marks are the last of them, which no frame has yet.
 	markCount int
@@ -66,6 +76,7 @@ type Demuxer struct {
 type queuedFrame struct {
 	Frame
 	markCount int
+	reasons   holdReasons
 }
 
 // AddChunk passes the frames that chunk completes to visit.
@@ -106,6 +117,7 @@ func (d *Demuxer) Flush(visit VisitFunc) error {
 	for index := range d.tracks {
 		d.completePES(&d.tracks[index])
 	}
+	d.releaseAllFrames()
 	d.emitFrames()
 	return d.err
 }
@@ -124,8 +136,8 @@ func (d *Demuxer) CountHeldBytes() int {
 	return byteCount
 }
 
-func startsSession(chunk protocol.Chunk) bool {
-	return chunk.Flags&protocol.FlagDiscontinuity != 0 && chunk.Flags&protocol.FlagSplit == 0
+func startsSession(flags protocol.ChunkFlags) bool {
+	return flags&protocol.FlagDiscontinuity != 0 && flags&protocol.FlagSplit == 0
 }
 
 func (d *Demuxer) scanChunk(chunk protocol.Chunk) {
@@ -135,32 +147,19 @@ func (d *Demuxer) scanChunk(chunk protocol.Chunk) {
 	if d.err != nil {
 		return
 	}
-	if startsSession(chunk) {
+	if startsSession(chunk.Flags) {
+		d.addPictureEnd(chunk)
 		d.endSession()
 	}
 	if chunk.Flags != 0 {
 		d.markCount, d.marks = d.markCount+1, append(d.marks, chunk.ChunkHeader)
-		d.clock, d.hasClockStarted = mpegts.Clock{}, false
 	}
-	d.chunkTicks = int64(chunk.Timestamp/time.Millisecond) * (mpegts.ClockRate / 1000)
+	d.chunkTicks, d.receiptTime = int64(chunk.Timestamp/time.Millisecond)*(mpegts.ClockRate/1000), chunk.Time
 	d.framer.Scan(chunk.Payload, d.scanSpan)
 	// A chunk usually ends with a frame. The wait for the next PES packet would delay that by one frame.
 	// The first picture does wait, to show whether the muxer splits frames.
-	if video := &d.tracks[VideoTrack]; video.pes.hasEnded && video.hasKeyframe && !video.splitsFrames && len(d.framer.GetPending()) == 0 {
+	if video := &d.tracks[VideoTrack]; video.pes.hasEnded && video.hasKeyframe && !video.splitsFrames && !d.WaitsForNextPicture && len(d.framer.GetPending()) == 0 {
 		d.completePES(video)
-	}
-}
-
-// endSession drops the PES packets that an encoder's exit may have truncated.
-func (d *Demuxer) endSession() {
-	d.framer.Flush(d.scanSpan)
-	d.framer.DiscardPending()
-	for index := range d.tracks {
-		t := &d.tracks[index]
-		if t.pes.hasEnded {
-			d.completePES(t)
-		}
-		t.pes, t.remainder, t.hasKeyframe = pesPacket{}, nil, false
 	}
 }
 
@@ -207,21 +206,15 @@ func (d *Demuxer) scanTables(packet mpegts.Packet) {
 		}
 		if t := &d.tracks[index]; t.entry != entry {
 			d.completePES(t)
+			d.releaseAllFrames()
 			*t = track{index: index, entry: entry}
 		}
 	}
 	d.entries = entries
 }
 
-func (d *Demuxer) advanceClock(pid uint16, decodeTicks int64) int64 {
-	if !d.hasClockStarted {
-		decodeTicks, d.hasClockStarted = d.chunkTicks+mpegts.WrapTicks(decodeTicks-d.chunkTicks), true
-	}
-	ticks, _ := d.clock.Advance(pid, decodeTicks)
-	return ticks
-}
-
-// emitFrames leaves in the queue the frames that follow the flagged chunk which an incomplete PES packet precedes.
+// emitFrames leaves in the queue the frames that follow the flagged chunk which an incomplete PES packet precedes,
+// and those from the first whose times are not final.
 func (d *Demuxer) emitFrames() {
 	limit := d.markCount
 	for index := range d.tracks {
@@ -233,24 +226,30 @@ func (d *Demuxer) emitFrames() {
 			limit = min(limit, t.pes.markCount)
 		}
 	}
+	d.confirmJumps()
+	if len(d.queue) > maxHeldFrames || d.queuedBytes > maxHeldBytes {
+		d.releaseAllFrames()
+	}
 	slices.SortStableFunc(d.queue, func(a, b queuedFrame) int { return a.markCount - b.markCount })
 	emittedCount := 0
 	for _, next := range d.queue {
-		if next.markCount > limit || d.err != nil {
+		if next.markCount > limit || next.reasons != 0 || d.err != nil {
 			break
 		}
 		emittedCount, d.queuedBytes = emittedCount+1, d.queuedBytes-next.CountHeldBytes()
 		if count := len(d.marks) - (d.markCount - next.markCount); count > 0 {
 			next.Marks, d.marks = slices.Clone(d.marks[:count]), d.marks[count:]
 		}
+		d.orderPicture(&next.Frame)
 		d.err = d.visit(next.Frame)
 	}
 	d.queue = slices.Delete(d.queue, 0, emittedCount)
-	if len(d.queue) == 0 && cap(d.queue) > 4*maxQueuedFrames {
+	if len(d.queue) == 0 && cap(d.queue) > 2*maxHeldFrames {
 		d.queue = nil
 	}
 }
 
 func (d *Demuxer) queueFrame(t *track, frame Frame) {
-	d.queue, d.queuedBytes = append(d.queue, queuedFrame{frame, t.pes.markCount}), d.queuedBytes+frame.CountHeldBytes()
+	d.queue, d.queuedBytes = append(d.queue, queuedFrame{frame, t.pes.markCount, t.times.nextReasons}), d.queuedBytes+frame.CountHeldBytes()
+	t.times.heldReasons |= t.times.nextReasons
 }

@@ -2,6 +2,7 @@ package demux_test
 
 import (
 	"bytes"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -23,9 +24,10 @@ func remultiplex(frames []demux.Frame) (data []byte) {
 	var timeline demux.Timeline
 	var muxer mpegts.Muxer
 	for _, frame := range frames {
-		if shifted, isKept := timeline.ShiftFrame(frame); isKept {
+		_ = timeline.AddFrame(frame, func(shifted demux.Frame) error { // It returns only this error.
 			data = muxer.AppendPayload(data, shifted.Payload)
-		}
+			return nil
+		})
 	}
 	return data
 }
@@ -55,16 +57,23 @@ func TestEverySampleKeepsItsPicturesAndGetsIncreasingTimes(t *testing.T) {
 }
 
 func TestFramesDoNotDependOnTheStartingKeyframe(t *testing.T) {
-	chunks := mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t))
-	all, startCount := demultiplex(t, chunks), 0
-	for index, chunk := range chunks {
-		if chunk.Flags&protocol.FlagKeyframe != 0 {
-			start := slices.IndexFunc(all, func(frame demux.Frame) bool { return slices.Contains(frame.Marks, chunk.ChunkHeader) })
-			require.Equal(t, all[start:], demultiplex(t, chunks[index:]))
-			startCount++
+	// The muxer holds the last audio before the pause until its end.
+	const pauseArguments = "-f lavfi -i testsrc2=size=64x36:rate=25 -f lavfi -i sine -t 20 -af aselect=not(between(t\\,3\\,17)) -max_interleave_delta 0 " +
+		"-c:v libx264 -threads 1 -preset veryfast -g 50 -sc_threshold 0 -c:a aac -aac_coder fast -f mpegts -"
+	pause, err := exec.Command(testenv.RequireProgram(t, "ffmpeg"), strings.Fields(pauseArguments)...).Output()
+	require.NoError(t, err)
+	for expectedCount, input := range map[int][]byte{4: mediatest.Samples["regular"].Encode(t), 10: pause} {
+		chunks := mediatest.SplitLog(t, input)
+		all, startCount := demultiplex(t, chunks), 0
+		for index, chunk := range chunks {
+			if chunk.Flags&protocol.FlagKeyframe != 0 {
+				start := slices.IndexFunc(all, func(frame demux.Frame) bool { return slices.Contains(frame.Marks, chunk.ChunkHeader) })
+				require.Equal(t, all[start:], demultiplex(t, chunks[index:]))
+				startCount++
+			}
 		}
+		require.Equal(t, expectedCount, startCount)
 	}
-	require.Equal(t, 4, startCount)
 }
 
 func TestPictureIsCompleteAtTheEndOfItsChunk(t *testing.T) {
@@ -90,6 +99,23 @@ func TestTruncatedLastPictureOfASessionIsDropped(t *testing.T) {
 	expected := mediatest.HashDecodedFrames(t, input)[0]
 	actual := mediatest.HashDecodedFrames(t, remultiplex(demultiplex(t, mediatest.SplitLog(t, truncated, input))))[0]
 	require.Equal(t, slices.Concat(expected[:second], expected), actual)
+}
+
+func TestLastPictureOfASessionIsKeptIfAudioShowsItsEnd(t *testing.T) {
+	frames := mediatest.ListOddFrames("constant time")
+	picture, audio := frames[slices.IndexFunc(frames, (*demux.Frame).IsJoinPoint)].Payload, frames[slices.IndexFunc(frames, func(frame *demux.Frame) bool { return !frame.IsMainTrack() })].Payload
+	var session []byte
+	var muxer mpegts.Muxer
+	// Above 64 KiB, a PES packet has no length.
+	for picture.Data = slices.Concat(picture.Data, bytes.Repeat([]byte{0x55}, 70_000)); session == nil || mpegts.Packet(session[len(session)-mpegts.PacketBytes:]).IsStuffed(); {
+		picture.Data, muxer = append(picture.Data, 0x55), mpegts.Muxer{}
+		session = muxer.AppendPayload(nil, picture)
+	}
+	countPictures := func(first []byte) int {
+		return len(slices.DeleteFunc(demultiplex(t, mediatest.SplitLog(t, first, session)), func(frame demux.Frame) bool { return !frame.IsMainTrack() }))
+	}
+	require.Equal(t, 1, countPictures(session))
+	require.Equal(t, 2, countPictures(muxer.AppendPayload(slices.Clone(session), audio)))
 }
 
 func TestInputWithoutTablesFails(t *testing.T) {

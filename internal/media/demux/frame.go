@@ -2,6 +2,7 @@ package demux
 
 import (
 	"io"
+	"slices"
 	"unsafe"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
@@ -29,6 +30,8 @@ type Frame struct {
 	Format *Format
 	// DurationTicks is 0 for video, and if it is unknown.
 	DurationTicks int64
+	// IsSilence marks audio that the input lacks.
+	IsSilence bool
 	// Units are parts of Data: the NAL units of H.264 and H.265 except delimiters, or the audio frame
 	// without its ADTS or Opus control header, or a program config element.
 	// They are nil for a codec that this package cannot split.
@@ -48,14 +51,8 @@ func (f Frame) IsMainTrack() bool {
 // IsJoinPoint reports whether a decoder of the program can start at the frame.
 func (f Frame) IsJoinPoint() bool { return f.IsKeyframe && f.IsMainTrack() }
 
-// HasMark reports whether one of Marks has one of flags.
-func (f Frame) HasMark(flags protocol.ChunkFlags) bool {
-	for _, mark := range f.Marks {
-		if mark.Flags&flags != 0 {
-			return true
-		}
-	}
-	return false
+func (f Frame) startsSession() bool {
+	return slices.ContainsFunc(f.Marks, func(mark protocol.ChunkHeader) bool { return startsSession(mark.Flags) })
 }
 
 // CountHeldBytes returns the memory that the frame keeps alive if it shares none with another.

@@ -38,7 +38,7 @@ type silenceCache struct{ frame Frame }
 // getFrame returns a silent frame for the track and the format of next. Its DurationTicks is 0 if the format has none.
 func (c *silenceCache) getFrame(next Frame) Frame {
 	if c.frame.Format != next.Format {
-		c.frame = Frame{Format: next.Format}
+		c.frame = Frame{Format: next.Format, IsSilence: true}
 		if data, unit, sampleCount := next.Format.EncodeSilentFrame(); data != nil {
 			c.frame.Data, c.frame.Units, c.frame.DurationTicks = data, [][]byte{unit}, int64(sampleCount*mpegts.ClockRate/next.Format.SampleRate)
 		}

@@ -8,12 +8,8 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-const (
-	// maxPrefixBytes of NAL units without a slice wait for the next picture. Of more, only the parameter sets are kept.
-	maxPrefixBytes = 256 << 10
-	// maxFrameUnits allows one slice for each macroblock of 4K video.
-	maxFrameUnits = 1 << 16
-)
+// maxFrameUnits allows one slice for each macroblock of 4K video.
+const maxFrameUnits = 1 << 16
 
 var (
 	errTooManyUnits = protocol.Errorf(protocol.CodeBadRequest, "a picture of the stream has more than %d NAL units", maxFrameUnits)
@@ -28,27 +24,22 @@ var (
 )
 
 // parseVideo queues frame with its remaining fields, unless it has no picture that a decoder can decode.
-func (d *Demuxer) parseVideo(t *track, frame Frame) error {
+func (d *Demuxer) parseVideo(t *track, frame Frame, data []byte, isRandomAccess bool) error {
 	codec := t.entry.Codec
-	searchIndex := max(len(t.remainder)-len(mpegts.StartCode), 0)
-	t.remainder = append(t.remainder, t.pes.data...)
-	if codec.HasNALUnits() && len(t.remainder) <= maxPrefixBytes && !containsSlice(codec, t.remainder[searchIndex:]) {
-		return nil
-	}
-	frame.Data, t.remainder = t.remainder, nil
+	frame.Data = data
 	if codec.HasNALUnits() {
-		hasSlice, err := t.inspectUnits(&frame, &d.setCopies)
+		hasSlice, err := t.inspectUnits(&frame, isRandomAccess, &d.setCopies)
 		if err != nil || !hasSlice {
 			return err
 		}
 	} else {
-		frame.IsKeyframe = t.pes.isRandomAccess || bytes.HasPrefix(frame.Data, mpegSequenceHeader)
+		frame.IsKeyframe = isRandomAccess || bytes.HasPrefix(frame.Data, mpegSequenceHeader)
 		if t.format == nil {
 			t.format = &Format{Codec: codec}
 		}
 	}
 	t.hasKeyframe = t.hasKeyframe || frame.IsKeyframe
-	if t.hasKeyframe {
+	if t.hasKeyframe && t.pes.isOpen && t.times.last.isPresent {
 		frame.Format = t.format
 		d.queueFrame(t, frame)
 	}
@@ -56,7 +47,7 @@ func (d *Demuxer) parseVideo(t *track, frame Frame) error {
 }
 
 // inspectUnits finds the same keyframes as mpegts.FrameScanner, and adds the parameter sets that one lacks.
-func (t *track) inspectUnits(frame *Frame, setCopies *mpegts.SetCopyLimiter) (hasSlice bool, err error) {
+func (t *track) inspectUnits(frame *Frame, isRandomAccess bool, setCopies *mpegts.SetCopyLimiter) (hasSlice bool, err error) {
 	codec := t.entry.Codec
 	frame.Units = splitUnits(codec, frame.Data)
 	if len(frame.Units) > maxFrameUnits {
@@ -75,7 +66,7 @@ func (t *track) inspectUnits(frame *Frame, setCopies *mpegts.SetCopyLimiter) (ha
 		}
 	}
 	t.updateSets(sets)
-	frame.IsKeyframe = frame.IsKeyframe || (isIntra && hasSPS) || (t.pes.isRandomAccess && (isIntra || hasSPS))
+	frame.IsKeyframe = frame.IsKeyframe || (isIntra && hasSPS) || (isRandomAccess && (isIntra || hasSPS))
 	frame.IsKeyframe = frame.IsKeyframe && t.sets.IsComplete(codec)
 	if t.isFormatStale && (frame.IsKeyframe || sets.IsComplete(codec)) {
 		err = t.updateFormat(setCopies)
@@ -110,17 +101,4 @@ func splitUnits(codec mpegts.Codec, data []byte) (units [][]byte) {
 		}
 	}
 	return units
-}
-
-// containsSlice reads only the first byte of each NAL unit.
-func containsSlice(codec mpegts.Codec, data []byte) bool {
-	for {
-		_, data, _ = bytes.Cut(data, mpegts.StartCode)
-		if len(data) == 0 {
-			return false
-		}
-		if kind := mpegts.ClassifyNAL(codec, data[0]); kind == mpegts.NALSlice || kind == mpegts.NALKeyframeSlice {
-			return true
-		}
-	}
 }

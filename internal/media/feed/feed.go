@@ -26,8 +26,8 @@ const (
 	maxRetainedBytes = 64 << 20
 	// maxPinnedBytes limits the dropped frames that slow subscribers are still sending.
 	maxPinnedBytes = 64 << 20
-	// entryOverheadBytes covers an entry without its original frame.
-	entryOverheadBytes = 224
+	// entryOverheadBytes covers an entry without its frame.
+	entryOverheadBytes = 64
 )
 
 var errTooSlow = protocol.Errorf(protocol.CodeOverloaded, "this reader is more than %v behind, and such readers of the stream hold more than %d bytes of frames", maxLag, maxPinnedBytes)
@@ -40,11 +40,10 @@ type Source interface {
 }
 
 type entry struct {
-	// original has the times of the Demuxer, and shifted those of the Timeline. isKept is false if the latter omits it.
-	original, shifted demux.Frame
-	isKept            bool
-	arrivalTime       time.Time
-	byteCount         int
+	// Frame has the times of the Timeline.
+	demux.Frame
+	arrivalTime time.Time
+	byteCount   int
 	// holderCount counts the subscribers that have the frame in their batch. It and isDropped require the Feed's mutex.
 	holderCount int
 	isDropped   bool
@@ -60,12 +59,8 @@ type Feed struct {
 	// pinnedBytes counts the dropped entries that have a holder.
 	pinnedBytes   int
 	subscriptions map[*Subscription]struct{}
-	// joinNumber is that of the latest keyframe, or of the frame with the mark before it. It is -1 if there is none.
+	// joinNumber is that of the latest keyframe, or -1 if there is none.
 	joinNumber int64
-	// markNumber is that of the last frame with a mark if no picture has followed it, and otherwise -1.
-	markNumber int64
-	// readOffset is the end of the last chunk.
-	readOffset protocol.Offset
 	// err is the result of Run.
 	err error
 	// changed is closed and replaced when entries or err change.
@@ -74,32 +69,19 @@ type Feed struct {
 
 // New returns a Feed without frames.
 func New() *Feed {
-	return &Feed{subscriptions: map[*Subscription]struct{}{}, joinNumber: -1, markNumber: -1, changed: make(chan struct{})}
+	return &Feed{subscriptions: map[*Subscription]struct{}{}, joinNumber: -1, changed: make(chan struct{})}
 }
 
-// addEntries takes the end of the chunks whose frames are all added, or 0. It returns the memory that the Feed and its subscribers hold.
-func (f *Feed) addEntries(entries []*entry, readOffset protocol.Offset, now time.Time) (heldBytes int) {
+// addEntries returns the memory that the Feed and its subscribers hold.
+func (f *Feed) addEntries(entries []*entry, now time.Time) (heldBytes int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, added := range entries {
-		frame, number := &added.original, f.getEndNumber()
 		added.arrivalTime = now
-		if len(frame.Marks) > 0 {
-			f.markNumber = number
-		}
-		switch {
-		case frame.IsJoinPoint() && f.markNumber >= f.firstNumber:
-			f.joinNumber = f.markNumber
-		case frame.IsJoinPoint():
-			f.joinNumber = number
-		}
-		if frame.IsMainTrack() {
-			f.markNumber = -1
+		if added.IsJoinPoint() {
+			f.joinNumber = f.getEndNumber()
 		}
 		f.entries, f.retainedBytes = append(f.entries, added), f.retainedBytes+added.byteCount
-	}
-	if readOffset != 0 {
-		f.readOffset = readOffset
 	}
 	f.trimEntries(now)
 	if f.pinnedBytes > maxPinnedBytes {
@@ -162,14 +144,10 @@ func (f *Feed) getEndNumber() int64 { return f.firstNumber + int64(len(f.entries
 
 // getJoinNumber returns the number from which the next keyframe is at or after the latest one.
 func (f *Feed) getJoinNumber() int64 {
-	switch {
-	case f.joinNumber >= 0:
+	if f.joinNumber >= 0 {
 		return f.joinNumber
-	case f.markNumber >= f.firstNumber: // The next picture may be the keyframe of that mark.
-		return f.markNumber
-	default:
-		return f.getEndNumber()
 	}
+	return f.getEndNumber()
 }
 
 // hasFailed requires the mutex. The frames before the end of a broadcast that has timed out are still valid.

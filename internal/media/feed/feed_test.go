@@ -43,8 +43,8 @@ func (s *pacedSource) Close() {}
 func runWithHub(t *testing.T, budget *feed.Budget, finalErr error, test func(t *testing.T, hub *feed.Hub)) {
 	chunks := mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t))
 	synctest.Test(t, func(t *testing.T) {
-		hub := feed.NewHub(func(context.Context, string) (feed.Source, protocol.Offset, error) {
-			return &pacedSource{chunks, finalErr}, 0, nil
+		hub := feed.NewHub(func(context.Context, string) (feed.Source, error) {
+			return &pacedSource{chunks, finalErr}, nil
 		}, budget)
 		t.Cleanup(func() {
 			hub.Wait()
@@ -83,33 +83,6 @@ func TestSubscribersShareFramesFromTheNextKeyframe(t *testing.T) {
 		require.Len(t, pictures, 150)
 		require.True(t, pictures[0].IsKeyframe)
 		require.Same(t, firstPictures[0], pictures[0])
-	})
-}
-
-// The first picture is complete only at the next one, so the audio of its chunk precedes it and has its mark.
-func TestSubscriberGetsTheMarkOfAKeyframeThatIsStillIncomplete(t *testing.T) {
-	const audioPID = 257
-	input := mediatest.Samples["regular"].Encode(t)
-	chunk := mediatest.SplitLog(t, input)[0]
-	chunk.Payload = slices.Clone(chunk.Payload)
-	for packet := range slices.Chunk(input[len(chunk.Payload):], mpegts.PacketBytes) {
-		if mpegts.Packet(packet).GetPID() == audioPID {
-			chunk.Payload = append(chunk.Payload, packet...)
-		}
-	}
-	synctest.Test(t, func(t *testing.T) {
-		hub := feed.NewHub(func(context.Context, string) (feed.Source, protocol.Offset, error) {
-			return &pacedSource{[]protocol.Chunk{chunk}, io.EOF}, 0, nil
-		}, &feed.Budget{MaxBytes: 1 << 30})
-		t.Cleanup(hub.Wait)
-		subscribe(t, hub, "news")
-		time.Sleep(frameInterval * 3 / 2)
-		subscription := subscribe(t, hub, "news")
-		require.NotNil(t, subscription.SourceOffset)
-		frames, err := subscription.ReadOriginals(t.Context(), nil)
-		require.NoError(t, err)
-		require.False(t, frames[0].IsMainTrack())
-		require.True(t, frames[0].HasMark(protocol.FlagKeyframe))
 	})
 }
 
@@ -193,12 +166,12 @@ func TestSlowSubscribersAreChargedAndEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var muxer mpegts.Muxer
 		budget := &feed.Budget{MaxBytes: 1 << 30}
-		hub := feed.NewHub(func(context.Context, string) (feed.Source, protocol.Offset, error) {
+		hub := feed.NewHub(func(context.Context, string) (feed.Source, error) {
 			return generatedSource(func() []byte {
 				payload.DecodeTicks += mpegts.ClockRate
 				payload.PresentationTicks = payload.DecodeTicks
 				return muxer.AppendPayload(nil, payload)
-			}), 0, nil
+			}), nil
 		}, budget)
 		t.Cleanup(hub.Wait)
 		prompt := subscribe(t, hub, "news")

@@ -5,11 +5,10 @@ import (
 	"sync"
 
 	"github.com/covey-live/baton/internal/serverkit/budget"
-	"github.com/covey-live/baton/protocol"
 )
 
-// OpenFunc opens the log that the outputs of stream follow. start is the offset of its first chunk.
-type OpenFunc func(ctx context.Context, stream string) (source Source, start protocol.Offset, err error)
+// OpenFunc opens the log that the outputs of stream follow.
+type OpenFunc func(ctx context.Context, stream string) (Source, error)
 
 // Hub runs one Feed for each stream that has a subscriber. It is safe for concurrent use.
 type Hub struct {
@@ -25,9 +24,8 @@ type Hub struct {
 type sharedFeed struct {
 	*Feed
 	cancel context.CancelFunc
-	// opened is closed once start and openErr are set.
+	// opened is closed once openErr is set.
 	opened  chan struct{}
-	start   protocol.Offset
 	openErr error
 	// subscriberCount requires the Hub's mutex.
 	subscriberCount int
@@ -55,9 +53,6 @@ func (h *Hub) Subscribe(ctx context.Context, stream string) (subscription *Subsc
 		return nil, nil, err
 	}
 	subscription = shared.Subscribe()
-	if subscription.nextNumber == 0 {
-		subscription.SourceOffset = new(shared.start)
-	}
 	return subscription, sync.OnceFunc(func() {
 		subscription.close()
 		h.releaseFeed(stream, shared)
@@ -95,8 +90,8 @@ func (h *Hub) acquireFeed(stream, tenant string) (*sharedFeed, error) {
 func (h *Hub) runFeed(ctx context.Context, stream string, shared *sharedFeed) {
 	ctx, account := h.budget.OpenAccount(ctx)
 	defer account.Close()
-	source, start, err := h.open(ctx, stream)
-	shared.start, shared.openErr = start, err
+	source, err := h.open(ctx, stream)
+	shared.openErr = err
 	close(shared.opened)
 	if err == nil {
 		err = shared.Run(ctx, source, account)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,9 +37,11 @@ func (f *Feed) Run(ctx context.Context, source Source, account *Account) (err er
 
 func (r *sourceReader) readBatch(ctx context.Context, source Source) error {
 	defer r.account.Pause()
-	addFrame := func(frame demux.Frame) error { return r.addFrame(ctx, frame) }
+	addShiftedFrame := func(frame demux.Frame) error { return r.addFrame(ctx, frame) }
+	addFrame := func(frame demux.Frame) error { return r.timeline.AddFrame(frame, addShiftedFrame) }
 	chunks, readErr := source.ReadChunks(ctx)
 	for _, chunk := range chunks {
+		chunk.Time = cmp.Or(chunk.Time, time.Now().UnixMilli()) // It distinguishes a pause from an outlier, and a client's chunks have none.
 		err := r.chargeStep(ctx)
 		if err == nil {
 			err = r.demuxer.AddChunk(chunk, addFrame)
@@ -48,12 +51,12 @@ func (r *sourceReader) readBatch(ctx context.Context, source Source) error {
 		}
 	}
 	if errors.Is(readErr, io.EOF) {
-		err := r.demuxer.Flush(addFrame)
+		err := r.demuxer.FinishStream(addFrame)
 		if err != nil {
 			return err
 		}
 	}
-	r.feedBytes, r.pending, r.pendingBytes = r.feed.addEntries(r.pending, r.demuxer.GetEndOffset(), time.Now()), nil, 0
+	r.feedBytes, r.pending, r.pendingBytes = r.feed.addEntries(r.pending, time.Now()), nil, 0
 	if readErr != nil && !IsEnd(readErr) {
 		return readErr
 	}
@@ -65,11 +68,10 @@ func (r *sourceReader) readBatch(ctx context.Context, source Source) error {
 }
 
 func (r *sourceReader) addFrame(ctx context.Context, frame demux.Frame) error {
-	added := &entry{original: frame, byteCount: frame.CountHeldBytes() + entryOverheadBytes}
-	added.shifted, added.isKept = r.timeline.ShiftFrame(frame)
+	added := &entry{Frame: frame, byteCount: frame.CountHeldBytes() + entryOverheadBytes}
 	r.pending, r.pendingBytes = append(r.pending, added), r.pendingBytes+added.byteCount
 	if r.pendingBytes > maxPendingBytes {
-		r.feedBytes, r.pending, r.pendingBytes = r.feed.addEntries(r.pending, 0, time.Now()), nil, 0
+		r.feedBytes, r.pending, r.pendingBytes = r.feed.addEntries(r.pending, time.Now()), nil, 0
 	}
 	return r.chargeStep(ctx)
 }

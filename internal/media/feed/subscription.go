@@ -2,12 +2,10 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/mpegts"
-	"github.com/covey-live/baton/protocol"
 )
 
 const (
@@ -16,19 +14,12 @@ const (
 	maxJoinWait = 2500 * time.Millisecond
 	// maxBatchBytes, or one frame, is what a blocked subscriber holds.
 	maxBatchBytes = 64 << 10
-	// maxOriginalBatchBytes replaces it for ReadOriginals, whose subscriber does no I/O.
-	maxOriginalBatchBytes = 4 << 20
 )
-
-// ErrOverrun fails ReadOriginals if the Feed has dropped the next frame.
-var ErrOverrun = errors.New("the subscriber is too slow for the stream")
 
 // Subscription is one position in a Feed. It is not safe for concurrent use.
 type Subscription struct {
 	// OnSkip, if set, is called when the subscriber was too slow, and skips to a keyframe. It must not block.
 	OnSkip func()
-	// SourceOffset is that of the first chunk, if ReadOriginals starts there. It is known before any frame.
-	SourceOffset *protocol.Offset
 
 	feed       *Feed
 	nextNumber int64
@@ -37,7 +28,6 @@ type Subscription struct {
 	// hasKeyframe is false while frames are skipped. keyframe is the one that ended that.
 	hasKeyframe bool
 	keyframe    mpegts.Payload
-	readOffset  protocol.Offset
 	batch       []*demux.Frame
 	keepsFrames bool
 
@@ -72,12 +62,6 @@ func (s *Subscription) close() {
 	delete(s.feed.subscriptions, s)
 }
 
-// holdFrame adds frame, which is part of next, to the batch. It requires the Feed's mutex.
-func (s *Subscription) holdFrame(next *entry, frame *demux.Frame) {
-	next.holderCount++
-	s.batch, s.heldEntries = append(s.batch, frame), append(s.heldEntries, next)
-}
-
 // releaseEntries requires the Feed's mutex.
 func (s *Subscription) releaseEntries() {
 	for _, held := range s.heldEntries {
@@ -100,43 +84,11 @@ func (s *Subscription) SkipToKeyframe() {
 // ReadFrames returns the next frames, which are valid until the next call. It returns none and no
 // error if timeout, which may be nil, fires first. IsEnd holds for the error after the last frame.
 func (s *Subscription) ReadFrames(ctx context.Context, timeout <-chan time.Time) ([]*demux.Frame, error) {
-	return s.waitForBatch(ctx, timeout, func() error {
-		s.collectShifted()
-		return nil
-	})
-}
-
-// ReadOriginals is ReadFrames for a subscriber that needs every frame from the latest keyframe on,
-// with the times of demux.Demuxer.
-func (s *Subscription) ReadOriginals(ctx context.Context, timeout <-chan time.Time) ([]*demux.Frame, error) {
-	s.joinDeadline = time.Time{}
-	return s.waitForBatch(ctx, timeout, func() error {
-		f := s.feed
-		if s.nextNumber < f.firstNumber {
-			return ErrOverrun
-		}
-		for byteCount := 0; s.nextNumber < f.getEndNumber() && byteCount < maxOriginalBatchBytes; s.nextNumber++ {
-			next := f.entries[s.nextNumber-f.firstNumber]
-			s.holdFrame(next, &next.original)
-			byteCount += next.byteCount
-		}
-		if s.nextNumber == f.getEndNumber() {
-			s.readOffset = f.readOffset
-		}
-		return nil
-	})
-}
-
-// GetReadOffset returns the end of the chunks from which ReadOriginals has returned every complete frame.
-func (s *Subscription) GetReadOffset() protocol.Offset { return s.readOffset }
-
-// waitForBatch calls collect with the Feed's mutex.
-func (s *Subscription) waitForBatch(ctx context.Context, timeout <-chan time.Time, collect func() error) ([]*demux.Frame, error) {
 	clear(s.batch)
 	s.batch = s.batch[:0]
 	defer func() { s.keepsFrames = false }()
 	for ctx.Err() == nil {
-		changed, err := s.collectBatch(collect)
+		changed, err := s.collectBatch()
 		if err != nil || len(s.batch) > 0 {
 			return s.batch, err
 		}
@@ -155,7 +107,7 @@ func (s *Subscription) waitForBatch(ctx context.Context, timeout <-chan time.Tim
 	return nil, context.Cause(ctx)
 }
 
-func (s *Subscription) collectBatch(collect func() error) (changed <-chan struct{}, err error) {
+func (s *Subscription) collectBatch() (changed <-chan struct{}, err error) {
 	f := s.feed
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -165,8 +117,8 @@ func (s *Subscription) collectBatch(collect func() error) (changed <-chan struct
 	if f.hasFailed() {
 		return nil, f.err
 	}
-	err = collect()
-	if err == nil && len(s.batch) == 0 {
+	s.collectShifted()
+	if len(s.batch) == 0 {
 		err = f.err
 	}
 	return f.changed, err
@@ -185,9 +137,9 @@ func (s *Subscription) collectShifted() {
 	}
 	for byteCount := 0; s.nextNumber < f.getEndNumber() && byteCount < maxBatchBytes; s.nextNumber++ {
 		next := f.entries[s.nextNumber-f.firstNumber]
-		isAccepted := next.isKept && s.acceptFrame(&next.shifted)
-		if isAccepted {
-			s.holdFrame(next, &next.shifted)
+		if s.acceptFrame(&next.Frame) {
+			next.holderCount++
+			s.batch, s.heldEntries = append(s.batch, &next.Frame), append(s.heldEntries, next)
 			byteCount += next.byteCount
 		}
 	}

@@ -120,7 +120,25 @@ func (w *programWriter) writeFrame(key trackKey, frame accessUnit, times frameTi
 		}
 	}
 	w.haveTablesChanged = false
+	// An empty extension has one byte. The stuffing of the last packet then shows that the picture is whole.
+	data.PES.Header.OptionalHeader.HasExtension = key.isVideo && fillsLastPacket(data)
 	return w.writePES(data)
+}
+
+// fillsLastPacket reports whether the PES packet of data would end without stuffing.
+func fillsLastPacket(data *astits.MuxerData) bool {
+	const payloadBytes, headerBytes, timestampBytes, fieldBytes, clockBytes = mpegts.PacketBytes - 4, 14, 5, 2, 6
+	byteCount := headerBytes + len(data.PES.Data)
+	if data.PES.Header.OptionalHeader.DTS != nil {
+		byteCount += timestampBytes
+	}
+	if data.AdaptationField != nil {
+		byteCount += fieldBytes
+	}
+	if data.AdaptationField != nil && data.AdaptationField.HasPCR {
+		byteCount += clockBytes
+	}
+	return byteCount%payloadBytes == 0
 }
 
 func (w *programWriter) writePES(data *astits.MuxerData) error {

@@ -248,6 +248,17 @@ func generateVideoTags(timestamps ...uint32) []Tag {
 	return tags
 }
 
+func TestPictureOfAnySizeShowsItsEnd(t *testing.T) {
+	for paddingBytes := range 2 * mpegts.PacketBytes {
+		tags := generateVideoTags(0)
+		tags[1].Body[legacyHeaderBytes-1] = byte(paddingBytes / mpegts.PacketBytes) // The second half has a DTS.
+		slice := append([]byte{0x65, 0x88}, bytes.Repeat([]byte{0x55}, paddingBytes)...)
+		tags[1] = replacePayload(tags[1], prefixLengths(4, slice))
+		output := remuxTags(t, tags)
+		require.True(t, mpegts.Packet(output[len(output)-mpegts.PacketBytes:]).IsStuffed(), "padding_bytes=%d", paddingBytes)
+	}
+}
+
 func TestDecodeTimesIncreaseUnlessTheClockRestarts(t *testing.T) {
 	output := remuxTags(t, generateVideoTags(9000, 9040, 9039, 9120, 9120, 9280, 9200, 9240, 9400, 0, 40))
 	require.Equal(t, []int64{9000, 9040, 9041, 9120, 9121, 9280, 9281, 9282, 9400, 0, 40}, listDecodeTimes(output, firstVideoPID))

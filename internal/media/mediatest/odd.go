@@ -92,6 +92,17 @@ var OddShapes = map[string]func(*oddWriter) int{
 		w.ticks = videoTicks
 		return 100
 	},
+	"tiny pictures": func(w *oddWriter) int {
+		w.writePicture(slices.Repeat([][]byte{interSlice}, w.drawCount(100_000))...)
+		return 1000 // A picture has 6 bytes.
+	},
+	"pictures without audio": func(w *oddWriter) int {
+		for range w.drawCount(1000) {
+			w.ticks += 9 * mpegts.ClockRate
+			w.writePicture(interSlice)
+		}
+		return 1000 // A picture may need 10 s of silence.
+	},
 	"random times": func(w *oddWriter) int {
 		for range w.drawCount(500) {
 			w.ticks += w.random.Int64N(1<<w.random.IntN(34)) - w.random.Int64N(1<<w.random.IntN(34))

@@ -204,15 +204,18 @@ var (
 // clips maps ffmpeg options to a function that encodes them once.
 var clips sync.Map
 
+func encodeClip(t testing.TB, options string) []byte {
+	arguments := fmt.Sprintf("-v error -filter_threads 1 %s -f mpegts -", options)
+	encode, _ := clips.LoadOrStore(options, sync.OnceValues(exec.Command(testenv.RequireProgram(t, "ffmpeg"), strings.Fields(arguments)...).Output))
+	clip, err := encode.(func() ([]byte, error))()
+	require.NoError(t, err, "ffmpeg %s", arguments)
+	return clip
+}
+
 // Encode returns the bytes of the sample.
 func (s Sample) Encode(t testing.TB) (data []byte) {
-	program := testenv.RequireProgram(t, "ffmpeg")
 	for options := range strings.SplitSeq(s.options, "|") {
-		arguments := fmt.Sprintf("-v error -filter_threads 1 -f lavfi -i testsrc2=size=160x96:rate=25 -f lavfi -i sine=r=48000 -t 8 -threads 1 %s -f mpegts -", options)
-		encodeClip, _ := clips.LoadOrStore(options, sync.OnceValues(exec.Command(program, strings.Fields(arguments)...).Output))
-		clip, err := encodeClip.(func() ([]byte, error))()
-		require.NoError(t, err, "ffmpeg %s", arguments)
-		data = append(data, clip...)
+		data = append(data, encodeClip(t, "-f lavfi -i testsrc2=size=160x96:rate=25 -f lavfi -i sine=r=48000 -t 8 -threads 1 "+options)...)
 	}
 	if s.editUnits != nil {
 		data = encodeUnits(s.editUnits(parseUnits(data)))

@@ -137,17 +137,20 @@ func (f *File) Close() { f.index.close() }
 
 // visitFrames passes the frames of the file to visit, with continuous times. readChunk is nil in the second read.
 func (f *File) visitFrames(chunks Chunks, readChunk ChunkReader, visit func(*demux.Frame) error) error {
-	var demuxer demux.Demuxer
+	demuxer, timeline := demux.Demuxer{WaitsForNextPicture: true}, demux.Timeline{FillsLongGaps: !f.isThumbnail}
 	selector := frameSelector{isThumbnail: f.isThumbnail, visit: visit}
-	addFrame := func(frame demux.Frame) error {
+	addShiftedFrame := func(frame demux.Frame) error {
 		err := f.charge(demuxer.CountHeldBytes() + frame.CountHeldBytes())
 		if err != nil {
 			return err
 		}
+		return selector.addFrame(frame)
+	}
+	addFrame := func(frame demux.Frame) error {
 		if isCarried, _ := CheckFileFrame(&frame); !isCarried && !f.isThumbnail { // selector reports the error.
 			f.Omitted.AddFrame(&frame)
 		}
-		return selector.addFrame(frame)
+		return timeline.AddFrame(frame, addShiftedFrame)
 	}
 	for chunk, err := range chunks {
 		if err == nil {
@@ -174,12 +177,13 @@ func (f *File) visitFrames(chunks Chunks, readChunk ChunkReader, visit func(*dem
 
 // inspectNextChunk sets omitsLastPicture and IsProvisional.
 func (f *File) inspectNextChunk(demuxer *demux.Demuxer, next Chunks) error {
+	f.omitsLastPicture = !demuxer.HasPictureEnd()
 	for chunk, err := range next {
 		f.IsProvisional = protocol.GetCode(err) == protocol.CodeIncomplete
 		if err != nil && !f.IsProvisional {
 			return err
 		}
-		f.omitsLastPicture = f.IsProvisional || demuxer.IsPictureContinuedBy(chunk)
+		f.omitsLastPicture = f.IsProvisional || !demuxer.IsPictureEndedBy(chunk)
 		break
 	}
 	return nil
@@ -189,7 +193,6 @@ func (f *File) inspectNextChunk(demuxer *demux.Demuxer, next Chunks) error {
 type frameSelector struct {
 	isThumbnail bool
 	visit       func(*demux.Frame) error
-	timeline    demux.Timeline
 	// keyframeTicks is the presentation time of the first picture, or 0.
 	keyframeTicks int64
 	// frame is the argument of visit, which thus needs no allocation.
@@ -198,13 +201,12 @@ type frameSelector struct {
 
 func (s *frameSelector) isComplete() bool { return s.isThumbnail && s.keyframeTicks != 0 }
 
-func (s *frameSelector) addFrame(original demux.Frame) error {
-	var isKept bool
-	s.frame, isKept = s.timeline.ShiftFrame(original)
+func (s *frameSelector) addFrame(frame demux.Frame) error {
+	s.frame = frame
 	defer func() { s.frame = demux.Frame{} }()
 	isCarried, err := CheckFileFrame(&s.frame)
 	isVideo := s.frame.TrackIndex == demux.VideoTrack
-	if err != nil || !isKept || !isCarried || s.isComplete() || (!isVideo && s.isThumbnail) || (isVideo && s.frame.PresentationTicks < s.keyframeTicks) {
+	if err != nil || !isCarried || s.isComplete() || (!isVideo && s.isThumbnail) || (isVideo && s.frame.PresentationTicks < s.keyframeTicks) {
 		return err
 	}
 	if isVideo && s.keyframeTicks == 0 {

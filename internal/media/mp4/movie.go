@@ -157,7 +157,7 @@ func (f *File) buildSampleTables(index int) box {
 	}
 	if t.format.Codec.IsVideo {
 		tables = append(tables,
-			newTable("ctts", version, 2, encodeRuns(selectValues(samples, func(_ uint32, next sample) (uint32, bool) { return next.PresentationDelay, true }))),
+			newTable("ctts", []uint32{t.delayVersion << 24}, 2, encodeRuns(selectValues(samples, func(_ uint32, next sample) (uint32, bool) { return next.PresentationDelay, true }))),
 			newTable("stss", version, 1, selectValues(samples, func(number uint32, next sample) ([3]uint32, bool) { return [3]uint32{number}, next.IsKeyframe })))
 	}
 	return newContainer("stbl", tables...)

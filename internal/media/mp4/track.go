@@ -25,12 +25,15 @@ type track struct {
 	descriptionBytes   int
 
 	sampleCount int64
+	// delayVersion is that of the ctts box: 1 if a presentation delay is negative.
+	delayVersion uint32
 	// startTicks is the first presentation time, and startDelay its distance from the first decode time.
 	startTicks, startDelay int64
 	// These are in the time scale. position is the last decode time, and endPosition the last end of a presentation.
 	firstPosition, position, endPosition int64
 	lastDuration                         int64
 	lastDurationTicks                    int64
+	endsWithSilence                      bool
 }
 
 // addFrame returns the sample of frame, without its DataOffset.
@@ -45,11 +48,17 @@ func (t *track) addFrame(frame *demux.Frame) (added sample, err error) {
 	if t.sampleCount == 0 {
 		t.startTicks, t.startDelay, t.firstPosition, t.position, t.lastDuration = frame.PresentationTicks, delay, position, position, thumbnailTicks
 	} else {
+		if t.endsWithSilence && !frame.IsSilence { // The frame gets its exact time.
+			t.lastDurationTicks = 0
+		}
 		t.lastDuration = min(computeDuration(t.format, t.lastDurationTicks, position-t.position), math.MaxInt32)
 		t.position += t.lastDuration
 	}
 	added = sample{PreviousDuration: uint32(t.lastDuration), PresentationDelay: uint32(min(delay, math.MaxInt32)), DescriptionNumber: t.currentNumber, TrackIndex: uint8(frame.TrackIndex), IsKeyframe: frame.IsKeyframe}
-	added.ByteCount = uint32(frame.CountSampleBytes())
+	if delay < 0 {
+		t.delayVersion = 1
+	}
+	added.ByteCount, t.endsWithSilence = uint32(frame.CountSampleBytes()), frame.IsSilence
 	if frame.DurationTicks > 0 {
 		t.lastDuration = scaleTicks(t.format, frame.DurationTicks)
 	}

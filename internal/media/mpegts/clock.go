@@ -6,14 +6,14 @@ import (
 )
 
 const (
-	// maxStepTicks is the most that a decode time may be ahead of every track without being a jump.
-	maxStepTicks = 10 * ClockRate
-	// MaxPauseTicks replaces maxStepTicks for a single track, such as the video of an idle screen.
+	// MaxStepTicks is the most that a decode time may be ahead of every track without being a jump.
+	MaxStepTicks = 10 * ClockRate
+	// MaxPauseTicks replaces MaxStepTicks for a single track, such as the video of an idle screen.
 	MaxPauseTicks = 60 * ClockRate
 	// MaxJitterTicks is the longest step back that needs no explanation.
 	MaxJitterTicks = ClockRate / 10
-	// maxReorderTicks is the most by which B-frames that have no DTS may precede a track's first frame.
-	maxReorderTicks = ClockRate
+	// MaxReorderTicks is the most by which B-frames that have no DTS may precede a track's first frame.
+	MaxReorderTicks = ClockRate
 )
 
 // Clock maps the decode times of a program's tracks to one continuous timeline. It unwraps them and
@@ -31,7 +31,7 @@ type trackClock struct {
 }
 
 func newTrackClock(pid uint16, ticks, shift int64) trackClock {
-	return trackClock{pid: pid, ticks: ticks, shift: shift, peak: ticks, floor: ticks - maxReorderTicks}
+	return trackClock{pid: pid, ticks: ticks, shift: shift, peak: ticks, floor: ticks - MaxReorderTicks}
 }
 
 // GetLatestTicks returns the time of the track that is furthest ahead.
@@ -50,16 +50,16 @@ func (c *Clock) Advance(pid uint16, decodeTicks int64) (ticks, shift int64) {
 		c.tracks = []trackClock{newTrackClock(pid, decodeTicks, 0)}
 		return decodeTicks, 0
 	}
-	index := slices.IndexFunc(c.tracks, func(track trackClock) bool { return track.pid == pid })
+	index := c.findTrack(pid)
 	if index < 0 {
 		latest := c.GetLatestTicks()
-		ticks = c.findTime(decodeTicks, latest-maxStepTicks, latest, false)
+		ticks = c.findTime(decodeTicks, latest-MaxStepTicks, latest, false)
 		c.tracks = append(c.tracks, newTrackClock(pid, ticks, WrapTicks(ticks-decodeTicks)))
 		return ticks, WrapTicks(ticks - decodeTicks)
 	}
 	track := &c.tracks[index]
-	ticks = c.findTime(decodeTicks, track.floor, track.ticks+min(max(track.step, 0), maxReorderTicks), len(c.tracks) == 1)
-	track.floor = max(track.floor, min(ticks, track.ticks)-maxReorderTicks)
+	ticks = c.findTime(decodeTicks, track.floor, track.ticks+min(max(track.step, 0), MaxReorderTicks), len(c.tracks) == 1)
+	track.floor = max(track.floor, min(ticks, track.ticks)-MaxReorderTicks)
 	if ticks > track.peak {
 		track.floor, track.peak = track.peak-MaxJitterTicks, ticks
 	}
@@ -67,11 +67,26 @@ func (c *Clock) Advance(pid uint16, decodeTicks int64) (ticks, shift int64) {
 	return ticks, track.shift
 }
 
+// RestartTrack makes ticks the time of decodeTicks, the next decode time of a track whose last ones were outliers.
+func (c *Clock) RestartTrack(pid uint16, decodeTicks, ticks int64) {
+	c.tracks[c.findTrack(pid)] = newTrackClock(pid, ticks, WrapTicks(ticks-decodeTicks))
+}
+
+// SetExpectedTime sets the time that the next decode time of a track gets if it is a jump. By default the last step repeats.
+func (c *Clock) SetExpectedTime(pid uint16, ticks int64) {
+	track := &c.tracks[c.findTrack(pid)]
+	track.step = ticks - track.ticks
+}
+
+func (c *Clock) findTrack(pid uint16) (index int) {
+	return slices.IndexFunc(c.tracks, func(track trackClock) bool { return track.pid == pid })
+}
+
 // findTime prefers no shift, or the shift of some track, so that tracks that jump together stay in sync.
 func (c *Clock) findTime(decodeTicks, earliest, expected int64, isOnlyTrack bool) int64 {
-	best, isFound, latest := expected, false, c.GetLatestTicks()+maxStepTicks
+	best, isFound, latest := expected, false, c.GetLatestTicks()+MaxStepTicks
 	if isOnlyTrack {
-		latest += MaxPauseTicks - maxStepTicks
+		latest += MaxPauseTicks - MaxStepTicks
 	}
 	tryShift := func(shift int64) {
 		distance := WrapTicks(decodeTicks + shift - expected)

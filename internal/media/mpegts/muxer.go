@@ -137,7 +137,8 @@ func encodePESHeader(entry Entry, payload Payload) PESHeader {
 	case entry.StreamType == privateStreamType || entry.StreamType >= 0x80:
 		header[len(StartCode)] = privateStreamID
 	}
-	if payload.DecodeTicks != payload.PresentationTicks {
+	// The format has no DTS above the PTS. A receiver then derives it.
+	if payload.DecodeTicks < payload.PresentationTicks {
 		header = append(header[:pesFlagsIndex], 0xc0, 2*timestampBytes, 0x30, 0, 0, 0, 0, 0x10, 0, 0, 0, 0)
 		putTimestamp(header[len(header)-timestampBytes:], payload.DecodeTicks)
 	}

@@ -70,17 +70,78 @@ func getNALHeaderBytes(codec Codec) int {
 	return 2
 }
 
+// UnitRole is the position of a NAL unit in its picture.
+type UnitRole int
+
+const (
+	// RoleIncomplete means that more bytes of the unit must decide.
+	RoleIncomplete UnitRole = iota
+	RoleDelimiter
+	// RolePrefix is that of parameter sets and SEI, which precede a slice.
+	RolePrefix
+	RoleFirstSlice
+	// RoleLaterSlice includes the slices of further layers and views.
+	RoleLaterSlice
+	RoleOther
+)
+
+// StartsPicture reports whether a unit with the role may be the first of a picture.
+func (r UnitRole) StartsPicture() bool {
+	return r == RoleDelimiter || r == RolePrefix || r == RoleFirstSlice
+}
+
+// FindUnitRole returns the role of the NAL unit at the start of data.
+func FindUnitRole(codec Codec, data []byte) UnitRole {
+	const firstSliceFlag = 0x80
+	headerBytes := getNALHeaderBytes(codec)
+	if len(data) <= headerBytes {
+		return RoleIncomplete
+	}
+	kind, isBaseLayer := ClassifyNAL(codec, data[0]), codec == H264 || data[0]&1|data[1]>>3 == 0
+	isSlice := kind == NALSlice || kind == NALKeyframeSlice
+	switch {
+	case isSlice && isBaseLayer && data[headerBytes]&firstSliceFlag != 0:
+		return RoleFirstSlice
+	case isSlice || (codec == H264 && h264.NALUType(data[0]&0x1f) == h264.NALUTypeSliceExtension):
+		return RoleLaterSlice
+	case kind == NALDelimiter && isBaseLayer:
+		return RoleDelimiter
+	case kind == NALOther:
+		return RoleOther
+	default:
+		return RolePrefix
+	}
+}
+
 // IsIntraSlice reads slice_type from the header of the first slice of a picture that is not IDR or IRAP.
 // For H.265 it assumes no extra slice header bits, which only multi-layer streams use.
 func IsIntraSlice(codec Codec, header []byte) bool {
-	const intraType, typeCount = 2, 5
+	const intraType = 2
+	return readSliceType(codec, header) == intraType
+}
+
+// IsBidirectionalSlice reports whether unit, the first slice of a picture, is a B slice.
+func IsBidirectionalSlice(codec Codec, unit []byte) bool {
+	bidirectionalType := 1
+	if codec == H265 {
+		bidirectionalType = 0
+	}
+	return len(unit) > 0 && ClassifyNAL(codec, unit[0]) == NALSlice && readSliceType(codec, skipBytes(unit, getNALHeaderBytes(codec))) == bidirectionalType
+}
+
+// readSliceType returns -1 for a truncated header.
+func readSliceType(codec Codec, header []byte) int {
+	const typeCount = 5
 	position := 0
 	if codec == H265 {
 		position = 1 // This skips first_slice_segment_in_pic_flag.
 	}
 	_, _ = bits.ReadGolombUnsigned(header, &position) // The next read fails too.
 	sliceType, err := bits.ReadGolombUnsigned(header, &position)
-	return err == nil && sliceType%typeCount == intraType
+	if err != nil {
+		return -1
+	}
+	return int(sliceType % typeCount)
 }
 
 // HasRecoveryPoint searches the messages of an SEI unit. Open GOPs and intra refresh begin with one.

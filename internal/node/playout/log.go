@@ -61,26 +61,25 @@ type logSource struct {
 }
 
 // openLiveLog is openLog for the newest chunks of a live-first publisher, which skip its backlog.
-func (l *Log) openLiveLog(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
+func (l *Log) openLiveLog(ctx context.Context, stream string) (feed.Source, error) {
 	start, err := l.FindLiveStart(ctx, stream)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	cursor, err := l.OpenLiveRead(ctx, stream, read.LivePosition{Offset: start.Offset, Epoch: start.LiveEpoch}, start.BroadcastOffset)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	return l.addSource(cursor, stream), start.Offset, nil
+	return l.addSource(cursor, stream), nil
 }
 
 // openLog follows the stream's own log from its latest keyframe.
-func (l *Log) openLog(ctx context.Context, stream string) (feed.Source, protocol.Offset, error) {
+func (l *Log) openLog(ctx context.Context, stream string) (feed.Source, error) {
 	start, err := l.FindLatestKeyframe(ctx, stream)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	source, err := l.openBroadcast(ctx, stream, start.Offset, start.BroadcastOffset)
-	return source, start.Offset, err
+	return l.openBroadcast(ctx, stream, start.Offset, start.BroadcastOffset)
 }
 
 func (l *Log) openBroadcast(ctx context.Context, stream string, from, broadcastOffset protocol.Offset) (feed.Source, error) {
