@@ -62,6 +62,8 @@ type StreamList struct {
 	NextAfter string `json:"next_after,omitempty"`
 	// UnreachableNodes did not answer, so the streams that they own are missing.
 	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
+	// UnknownStreams may be live: each is between two owners, and its record was not read in time.
+	UnknownStreams []string `json:"unknown_streams,omitempty"`
 }
 
 // LiveStream is a stream as its owner reports it.

@@ -16,4 +16,6 @@ named. A candidate with a higher epoch than the listed entry is checked too.
 
 **Cost:** One more read of a record while two nodes report a stream.
 
-**Limit:** A node that cannot read the record still omits a stream that no owner reports, in the first round trip of its handoff.
+A node that cannot read the record names a stream that no owner reports in `unknown_streams` (`TestListNamesAStreamWithoutAKnownOwnerWhoseRecordItCannotRead`).
+
+**Open:** `min_backlog_ms` takes an unknown backlog for none.

@@ -156,6 +156,15 @@ func TestListNamesTheUnreachableOwnerOfAStreamThatOnlyAReplicaReported(t *testin
 	require.Equal(t, []string{"a/1"}, list.UnreachableNodes)
 }
 
+func TestListNamesAStreamWithoutAKnownOwnerWhoseRecordItCannotRead(t *testing.T) {
+	c := startCluster(t, 1)
+	c.startSegmentRoll()
+	c.engines["a/1"].Reads.SetOwnedStreams(nil)
+	list := c.listWithFault(func() { c.Network.Isolate("b/1") })
+	require.Empty(t, list.Streams)
+	require.Equal(t, []string{streamName}, list.UnknownStreams)
+}
+
 func TestListPrefersARollingOwnerToAnEarlierOwner(t *testing.T) {
 	c := startCluster(t, 1)
 	expected := c.startSegmentRoll()

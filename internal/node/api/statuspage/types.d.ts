@@ -47,6 +47,7 @@ export interface StreamList {
   streams: { name: string; owner: string; backlog_ms?: number }[];
   next_after?: string;
   unreachable_nodes?: string[];
+  unknown_streams?: string[];
 }
 
 export interface Broadcast {

@@ -126,6 +126,7 @@ function renderStreams(list, scope) {
   const notes = [
     items.length === 0 && `${`Found no live stream ${scope}`.trim()}.`,
     missing.length > 0 && `Streams on ${missing.length > 5 ? `${missing.length} nodes` : missing.join(", ")} are not listed: no answer.`,
+    list.unknown_streams && `Streams in a handoff that are not listed: ${list.unknown_streams.length}.`,
   ];
   setChildren("list-summary", notes.filter(Boolean).join(" "));
 }
