@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -274,7 +275,7 @@ var audioEncodings = map[string][]string{
 	"aac -ch_layout 2.1":           {"fragments"},
 	"aac -ch_layout 5.1(side)":     {"fragments"},
 	"libopus":                      nil,
-	"libopus -ch_layout 5.1":       {"fragments"},
+	"libopus -ch_layout 5.1":       nil,
 	"mp2 -ac 2":                    {"flv", "fragments"},
 	"mp2 -ar 24000 -b:a 64k":       {"flv", "fragments"},
 	"libmp3lame -ac 2 -ar 44100":   {"fragments"},
@@ -283,7 +284,11 @@ var audioEncodings = map[string][]string{
 
 func TestEveryOutputHasTheAudioFormatOfItsInput(t *testing.T) {
 	testenv.SkipSlowTest(t)
-	for options, videoOnly := range audioEncodings {
+	encodings := maps.Clone(audioEncodings)
+	for _, options := range []string{"ac3 -ch_layout 5.1(side)", "ac3 -ar 44100", "eac3 -ac 2 -ar 44100", "eac3 -ch_layout 5.1(side) -b:a 640k"} {
+		encodings[options] = []string{"flv", "fragments"}
+	}
+	for options, videoOnly := range encodings {
 		t.Run(options, func(t *testing.T) {
 			t.Parallel()
 			data := encodeClip(t, x264Options+"-t 1 -c:a "+options)
@@ -317,6 +322,45 @@ func TestSilentFrameDecodesInTheFormatOfItsTrack(t *testing.T) {
 			require.Equal(t, make([]byte, 2*frameCount*sampleCount*first.Format.ChannelCount), samples)
 		})
 	}
+}
+
+func TestAACThatRTMPIngestStoresAsLATMIsCarried(t *testing.T) {
+	testenv.SkipSlowTest(t)
+	const record = "\x11\xe0" // AAC-LC at 48 kHz with the channel configuration 12, which is 7.1.
+	encodeLATM := func(block []byte) []byte {
+		data, err := mpegts.EncodeLATM([]byte(record), block)
+		require.NoError(t, err)
+		return data
+	}
+	var muxer mpegts.Muxer
+	var data []byte
+	for _, frame := range mediatest.Demultiplex(t, mediatest.SplitLog(t, encodeClip(t, x264Options+"-t 1 -c:a aac -ch_layout 7.1(wide)"))...) {
+		frame.Entries = []mpegts.Entry{frame.Entries[0], {Track: mpegts.Track{PID: 0x101, Codec: mpegts.LATM}, StreamType: 0x11}}
+		if !frame.IsMainTrack() {
+			frame.Data = encodeLATM(frame.Units[0])
+		}
+		data = muxer.AppendPayload(data, frame.Payload)
+	}
+	expected, chunks := decodeTracks(t, data), mediatest.SplitLog(t, data)
+	require.Contains(t, expected[1].fields, "#channel_layout_name 1: 7.1\n")
+	requireEqualOutputs(t, expected, chunks, "fragments")
+	frames := mediatest.Demultiplex(t, chunks...)
+	silence, _, sampleCount := frames[slices.IndexFunc(frames, func(frame demux.Frame) bool { return !frame.IsMainTrack() })].Format.EncodeSilentFrame()
+	require.Equal(t, []any{encodeLATM(mpegts.EncodeSilentAAC(7)), 1024}, []any{silence, sampleCount})
+}
+
+func TestAudioPacketOfAnUnknownFormStaysWhole(t *testing.T) {
+	var damaged []byte
+	data := mediatest.EditFrames(t, encodeClip(t, x264Options+"-t 1 -c:a eac3"), demux.FirstAudioTrack, func(index int, payload *mpegts.Payload) {
+		if index == 5 {
+			damaged = slices.Concat(payload.Data, payload.Data)
+			damaged[len(payload.Data)+2] |= 0x40 // The second frame becomes a dependent substream.
+			payload.Data = damaged
+		}
+	})
+	frames := slices.DeleteFunc(mediatest.Demultiplex(t, mediatest.SplitLog(t, data)...), demux.Frame.IsMainTrack)
+	require.Equal(t, damaged, frames[5].Data)
+	require.Equal(t, []bool{true, false, true}, []bool{frames[4].Format.IsDescribed(), frames[5].Format.IsDescribed(), frames[6].Format.IsDescribed()})
 }
 
 func TestOutputThatJoinsLateHasAACWithAProgramConfigElement(t *testing.T) {

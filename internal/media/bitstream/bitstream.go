@@ -3,6 +3,7 @@ package bitstream
 
 import (
 	"cmp"
+	"io"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 )
@@ -20,6 +21,19 @@ func (r *Reader) ReadBits(bitCount int) int {
 	value, err := bits.ReadBits(r.Data, &r.Position, bitCount)
 	r.Err = cmp.Or(r.Err, err)
 	return int(value)
+}
+
+// ReadBytes needs no alignment. It returns a copy.
+func (r *Reader) ReadBytes(count int) []byte {
+	if 8*count > 8*len(r.Data)-r.Position {
+		r.Err = cmp.Or(r.Err, io.ErrUnexpectedEOF)
+		return nil
+	}
+	data := make([]byte, count)
+	for index := range data {
+		data[index] = byte(bits.ReadBitsUnsafe(r.Data, &r.Position, 8))
+	}
+	return data
 }
 
 // AlignToByte skips the rest of the current byte.

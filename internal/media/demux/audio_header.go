@@ -38,21 +38,27 @@ func NewOpusFormat(channelCount int) *Format {
 type audioHeader struct {
 	headerBytes, frameBytes, sampleCount int
 	format                               Format
+	// unit, if not nil, is a copy of the content, which the frame does not have at a byte boundary.
+	unit []byte
 }
 
 // setAudioContent gives frame its Format, Units and a copy of data, which header describes.
 func (t *track) setAudioContent(frame *Frame, header audioHeader, data []byte) {
 	format := &header.format
 	if t.format == nil || t.format.Codec != format.Codec || t.format.SampleRate != format.SampleRate || t.format.AAC.Type != format.AAC.Type ||
-		t.format.AAC.ChannelConfig != format.AAC.ChannelConfig || (t.format.ChannelCount != format.ChannelCount && format.ChannelCount > 0) {
+		t.format.AAC.ChannelConfig != format.AAC.ChannelConfig || t.format.Record != format.Record || (t.format.ChannelCount != format.ChannelCount && format.ChannelCount > 0) {
 		t.format = new(*format)
 	}
 	unitBytes := len(data) - header.headerBytes
 	if format.ChannelCount == 0 {
 		data, unitBytes = t.normalizeProgramConfig(data)
 	}
-	frame.Format, frame.Data = t.format, slices.Clone(data)
-	frame.Units = [][]byte{frame.Data[len(data)-unitBytes:]}
+	if header.unit != nil {
+		unitBytes = len(header.unit)
+	}
+	// The capacity of Data includes header.unit, so that it is counted.
+	content := slices.Concat(data, header.unit)
+	frame.Format, frame.Data, frame.Units = t.format, content[:len(data)], [][]byte{content[len(content)-unitBytes:]}
 }
 
 // normalizeProgramConfig returns frame with the track's element, so that a receiver of MPEG-TS can start at any frame.
@@ -79,6 +85,12 @@ func (t *track) selectAudioParser() func([]byte) audioHeader {
 		return t.parseOpusHeader
 	case codec.IsMPEGAudio():
 		return parseMPEGAudioHeader
+	case codec == mpegts.LATM:
+		return t.selectAlignedParser(parseLATMHeader)
+	case codec == mpegts.AC3:
+		return t.selectAlignedParser(parseAC3Header)
+	case codec == mpegts.EAC3:
+		return t.selectAlignedParser(parseEAC3Header)
 	default:
 		return nil
 	}
@@ -93,7 +105,7 @@ func parseADTSHeader(data []byte) audioHeader {
 	}
 	frame := mpegts.ADTSFrame(data)
 	config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectType(data[2]>>6 + 1), SampleRate: mpegts.AACSampleRates[data[2]>>2&15], ChannelConfig: frame.GetChannelConfiguration()}
-	return audioHeader{frame.CountHeaderBytes(), frame.GetLength(), frame.CountBlocks() * mpeg4audio.SamplesPerAccessUnit, *NewAACFormat(config)}
+	return audioHeader{frame.CountHeaderBytes(), frame.GetLength(), frame.CountBlocks() * mpeg4audio.SamplesPerAccessUnit, *NewAACFormat(config), nil}
 }
 
 func (t *track) parseOpusHeader(data []byte) audioHeader {
@@ -105,7 +117,7 @@ func (t *track) parseOpusHeader(data []byte) audioHeader {
 	if err != nil {
 		return audioHeader{}
 	}
-	return audioHeader{frameBytes - len(unit.Packet), frameBytes, int(opus.PacketDuration2(unit.Packet)), *NewOpusFormat(t.entry.GetOpusChannelCount())}
+	return audioHeader{frameBytes - len(unit.Packet), frameBytes, int(opus.PacketDuration2(unit.Packet)), *NewOpusFormat(t.entry.GetOpusChannelCount()), nil}
 }
 
 func parseMPEGAudioHeader(data []byte) audioHeader {
@@ -140,5 +152,5 @@ func parseMPEGAudioHeader(data []byte) audioHeader {
 	if header.Padding {
 		frameBytes++
 	}
-	return audioHeader{0, frameBytes, header.SampleCount(), format}
+	return audioHeader{0, frameBytes, header.SampleCount(), format, nil}
 }

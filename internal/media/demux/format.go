@@ -20,10 +20,12 @@ type Format struct {
 	VPS, SPS, PPS [][]byte
 	// Picture has the fields of the first valid SPS of the base layer, or is nil.
 	Picture *mpegts.SPS
-	// SampleRate and ChannelCount are set for AAC, Opus, MP2 and MP3. AAC has no channels until its ProgramConfig, if it needs one.
+	// SampleRate and ChannelCount are set for audio that is split into frames. AAC has no channels until its ProgramConfig, if it needs one.
 	SampleRate, ChannelCount int
 	AAC                      mpeg4audio.AudioSpecificConfig
 	ProgramConfig            mpegts.ProgramConfig
+	// Record is the result of EncodeRecord for AC-3, E-AC-3, and AAC in LATM, whose Codec is mpegts.AAC.
+	Record string
 	// setBytes is the memory of the parameter sets.
 	setBytes int
 }
@@ -37,6 +39,9 @@ func (f Frame) IsRefused() bool { return f.IsMainTrack() && (f.Units == nil || f
 
 // EncodeRecord returns the decoder configuration, which MP4 and FLV share, or nil for a codec without one. It requires IsDescribed.
 func (f *Format) EncodeRecord() []byte {
+	if f.Record != "" {
+		return []byte(f.Record)
+	}
 	switch f.Codec {
 	case mpegts.H264:
 		return f.encodeAVCRecord()

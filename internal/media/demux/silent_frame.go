@@ -17,6 +17,13 @@ func (f *Format) EncodeSilentFrame() (data, unit []byte, sampleCount int) {
 	switch {
 	case f.ChannelCount == 0:
 		return nil, nil, 0
+	case f.Codec == mpegts.AAC && f.Record != "":
+		if !mpegts.HasSilentAAC(f.AAC.ChannelConfig) {
+			return nil, nil, 0
+		}
+		unit = mpegts.EncodeSilentAAC(f.AAC.ChannelConfig)
+		data, _ = mpegts.EncodeLATM([]byte(f.Record), unit) // A failure gives no frame.
+		return data, unit, parseLATMHeader(data).sampleCount
 	case f.Codec == mpegts.AAC:
 		unit = mpegts.EncodeSilentAAC(f.AAC.ChannelConfig)
 		if f.ProgramConfig != "" {

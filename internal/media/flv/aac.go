@@ -7,9 +7,7 @@ import (
 	"slices"
 
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
-	"github.com/covey-live/baton/internal/media/bitstream"
 	"github.com/covey-live/baton/internal/media/mpegts"
 )
 
@@ -60,7 +58,7 @@ func (c *aacConverter) convertFrame(frame packet) (converted accessUnit, err err
 	case hasADTSHeader(frame.data):
 		return accessUnit{data: frame.data}, nil
 	case c.configuration.latmRecord != nil:
-		converted.data, err = encodeLATM(c.configuration.latmRecord, frame.data)
+		converted.data, err = mpegts.EncodeLATM(c.configuration.latmRecord, frame.data)
 	default:
 		converted.data = encodeADTS(c.configuration, frame.data)
 	}
@@ -83,25 +81,4 @@ func encodeADTS(configuration *aacConfiguration, block []byte) []byte {
 		programConfig = []byte(configuration.programConfig)
 	}
 	return mpegts.EncodeADTS(configuration.objectType, configuration.rateIndex, configuration.channelConfiguration, programConfig, block)
-}
-
-// encodeLATM uses audioMuxVersion 1, which gives the length of record and so needs no parsing of it.
-func encodeLATM(record, block []byte) ([]byte, error) {
-	const variableBitrate, lengthContinuation = 0xff, 0xff
-	var element bitstream.Writer
-	element.WriteBits(0b010, 3)            // useSameStreamMux, audioMuxVersion and audioMuxVersionA.
-	element.WriteBits(variableBitrate, 10) // taraBufferFullness, as a value of 1 byte.
-	element.WriteBits(1, 1)                // allStreamsSameTimeFraming.
-	element.WriteBits(0, 13)               // One subframe, program and layer.
-	element.WriteBits(1, 2)                // ascLen is a value of 2 bytes.
-	element.WriteBits(len(record)*8, 16)
-	element.WriteBytes(record)
-	element.WriteBits(variableBitrate, 11) // frameLengthType 0 and latmBufferFullness.
-	element.WriteBits(0, 2)                // No other data and no CRC.
-	for range len(block) / lengthContinuation {
-		element.WriteBits(lengthContinuation, 8)
-	}
-	element.WriteBits(len(block)%lengthContinuation, 8)
-	element.WriteBytes(block)
-	return mpeg4audio.AudioSyncStream{AudioMuxElements: [][]byte{element.Data}}.Marshal()
 }

@@ -37,17 +37,17 @@ func GetCodecID(codec mpegts.Codec) uint32 {
 		return legacyAACHeader >> 4
 	case codec == mpegts.Opus:
 		return binary.BigEndian.Uint32([]byte("Opus"))
-	case codec.IsMPEGAudio():
+	case codec == mpegts.MP3:
 		return legacyMP3Header >> 4
 	default:
 		return 0
 	}
 }
 
-// IsCarried reports whether a Muxer writes frame. FLV has no ID for MP2.
+// IsCarried reports whether a Muxer writes frame.
 func IsCarried(frame *demux.Frame) bool {
 	format := frame.Format
-	return frame.TrackIndex <= demux.FirstAudioTrack && format.IsDescribed() && format.Codec != mpegts.MP2
+	return frame.TrackIndex <= demux.FirstAudioTrack && format.IsDescribed() && GetCodecID(format.Codec) != 0
 }
 
 // WriteFrame passes the tags of frame to write, which must not retain them. If sample is not nil, the body

@@ -15,7 +15,7 @@ import (
 // comes from earlier frames, which another node may find trimmed. Each file's name has it, so that any node can produce the file.
 type AudioName string
 
-const audioNamePattern = `none|opus_[12]|aac_[1-4]_[1-9]\d{3,4}_[1-7]`
+const audioNamePattern = `none|opus_[1-8]|aac_[1-4]_[1-9]\d{3,4}_[1-7]`
 
 const (
 	noAudio AudioName = "none"
@@ -60,7 +60,7 @@ func guessAudioFormat(frame *demux.Frame) *demux.Format {
 	switch entry := frame.Entries[demux.FirstAudioTrack]; {
 	case entry.Codec == mpegts.AAC:
 		return defaultAAC.getFormat()
-	case entry.Codec == mpegts.Opus && (entry.GetOpusChannelCount() == 1 || entry.GetOpusChannelCount() == 2):
+	case entry.Codec == mpegts.Opus && entry.GetOpusChannelCount() > 0:
 		return demux.NewOpusFormat(entry.GetOpusChannelCount())
 	default:
 		return nil

@@ -1,5 +1,5 @@
 // Package mp4 writes frames as MP4, without transcoding. It carries the video track if that is H.264 or H.265,
-// and the first audio track if that is AAC, Opus, MP2 or MP3.
+// and the first audio track if that is AAC, Opus, MP2, MP3, AC-3 or E-AC-3.
 package mp4
 
 import (

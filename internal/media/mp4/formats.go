@@ -6,7 +6,6 @@ import (
 	mp4ff "github.com/Eyevinn/mp4ff/mp4"
 
 	"github.com/covey-live/baton/internal/media/demux"
-	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -15,14 +14,14 @@ type Formats [demux.FirstAudioTrack + 1]*demux.Format
 
 // CheckFileFrame reports whether a File carries frame. It fails if it cannot carry the main track.
 func CheckFileFrame(frame *demux.Frame) (isCarried bool, err error) {
-	return checkFrame(frame, frame.Format.IsDescribed(), "H.264, H.265, AAC, Opus, MP2 or MP3")
+	return checkFrame(frame, frame.Format.IsDescribed(), "H.264, H.265, AAC, Opus, MP2, MP3, AC-3 or E-AC-3")
 }
 
-// CheckFrame is CheckFileFrame for the fragments of a playlist.
+// CheckFrame is CheckFileFrame for the fragments of a playlist. With other audio, hls.js in Chromium would play no video either.
 func CheckFrame(frame *demux.Frame) (isCarried bool, err error) {
 	format := frame.Format
-	isCarried = format.IsDescribed() && format.ProgramConfig == "" && !format.Codec.IsMPEGAudio() && (format.Codec != mpegts.Opus || format.ChannelCount <= 2)
-	return checkFrame(frame, isCarried, "H.264, H.265, AAC with a standard channel layout, or Opus with at most 2 channels")
+	isCarried = format.IsDescribed() && format.ProgramConfig == "" && format.Record == "" && !format.Codec.IsMPEGAudio()
+	return checkFrame(frame, isCarried, "H.264, H.265, Opus, or AAC with one of the channel layouts of ADTS")
 }
 
 func checkFrame(frame *demux.Frame, isCodecCarried bool, expected string) (isCarried bool, err error) {

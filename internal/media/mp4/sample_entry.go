@@ -77,6 +77,10 @@ func newSampleEntry(format *demux.Format, record []byte) mp4ff.Box {
 	case mpegts.Opus:
 		// The version, the channels, the pre-skip of libopus, 48 kHz and no gain.
 		return newAudioEntry("Opus", newLeafBox("dOps", append([]byte{0, byte(format.ChannelCount), 0x01, 0x38, 0, 0, 0xbb, 0x80, 0, 0}, format.EncodeOpusMapping()...)))
+	case mpegts.AC3:
+		return newAudioEntry("ac-3", newLeafBox("dac3", record))
+	case mpegts.EAC3:
+		return newAudioEntry("ec-3", newLeafBox("dec3", record))
 	default:
 		return newAudioEntry("mp4a", newLeafBox("esds", encodeStreamDescriptor(format, record)))
 	}

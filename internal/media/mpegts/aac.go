@@ -60,6 +60,10 @@ var elementsByChannelConfiguration = map[uint8][]int{
 	5: {singleChannelElement, channelPairElement, channelPairElement},
 	6: {singleChannelElement, channelPairElement, channelPairElement, lowFrequencyElement},
 	7: {singleChannelElement, channelPairElement, channelPairElement, channelPairElement, lowFrequencyElement},
+	// ADTS cannot express these.
+	11: {singleChannelElement, channelPairElement, channelPairElement, singleChannelElement, lowFrequencyElement},
+	12: {singleChannelElement, channelPairElement, channelPairElement, channelPairElement, lowFrequencyElement},
+	14: {singleChannelElement, channelPairElement, channelPairElement, lowFrequencyElement, channelPairElement},
 }
 
 // EncodeSilence returns packets with the silent frames that start in [startTicks, endTicks). Frames
@@ -107,6 +111,11 @@ func (f AudioFormat) encodeSilentFrame() (frame []byte, sampleRate int64) {
 		return nil, 0
 	}
 	return frame, int64(frames[0].SampleRate)
+}
+
+// HasSilentAAC reports whether EncodeSilentAAC knows the channels.
+func HasSilentAAC(channelConfiguration uint8) bool {
+	return elementsByChannelConfiguration[channelConfiguration] != nil
 }
 
 // EncodeSilentAAC returns a raw_data_block that gives each channel no scale factor band. All its fields are then zero.

@@ -21,6 +21,9 @@ var Opus = Codec{"Opus", false}
 // MP2 and MP3 share their stream types, so only the header of a frame shows them.
 var MP2, MP3 = Codec{"MP2", false}, Codec{"MP3", false}
 
+// AC3, EAC3 and LATM are the other audio codecs that RTMP ingest stores.
+var AC3, EAC3, LATM = Codec{"AC-3", false}, Codec{"E-AC-3", false}, Codec{"AAC in LATM", false}
+
 // IsMPEGAudio reports whether the codec is MP2 or MP3.
 func (c Codec) IsMPEGAudio() bool {
 	return c == MP2 || c == MP3 || c == codecsByStreamType[0x03] || c == codecsByStreamType[0x04]
@@ -35,16 +38,16 @@ const (
 )
 
 var (
-	ac3, enhancedAC3, dts = Codec{"AC-3", false}, Codec{"E-AC-3", false}, Codec{"DTS", false}
+	dts = Codec{"DTS", false}
 
 	codecsByStreamType = map[byte]Codec{
 		0x01: {"MPEG-1 video", true}, 0x02: {"MPEG-2 video", true}, 0x10: {"MPEG-4 Part 2", true},
 		0x1b: H264, 0x21: {"JPEG 2000", true}, 0x24: H265, 0x33: {"H.266", true}, 0xd1: {"Dirac", true}, 0xea: {"VC-1", true},
 		0x03: {"MPEG-1 audio (MP2 or MP3)", false}, 0x04: {"MPEG-2 audio (MP2 or MP3)", false},
-		0x0f: AAC, 0x11: {"AAC in LATM", false}, 0x81: ac3, 0x82: dts, 0x87: enhancedAC3,
+		0x0f: AAC, 0x11: LATM, 0x81: AC3, 0x82: dts, 0x87: EAC3,
 	}
-	codecsByDescriptorTag = map[byte]Codec{0x6a: ac3, 0x7a: enhancedAC3, 0x7b: dts}
-	codecsByRegistration  = map[string]Codec{"AV01": {"AV1", true}, "Opus": Opus, "BSSD": {"SMPTE 302M", false}, "AC-3": ac3}
+	codecsByDescriptorTag = map[byte]Codec{0x6a: AC3, 0x7a: EAC3, 0x7b: dts}
+	codecsByRegistration  = map[string]Codec{"AV01": {"AV1", true}, "Opus": Opus, "BSSD": {"SMPTE 302M", false}, "AC-3": AC3}
 )
 
 // identifyCodec finds no codec for a data track, such as subtitles or SCTE-35.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/covey-live/baton/internal/media/demux"
 	"github.com/covey-live/baton/internal/media/flv"
+	"github.com/covey-live/baton/internal/media/mpegts"
 )
 
 // maxHeldFrames covers, at 60 frames per second, the 0.7 s by which ffmpeg may delay audio.
@@ -70,7 +71,7 @@ func (s *sender) WriteFrames(frames []*demux.Frame) error {
 func (s *sender) flushBuffer() error { return s.writer.buffer.Flush() }
 
 // describeTracks returns onMetaData, without which ffmpeg and some servers wait for a track that does not exist.
-// MP2 and MP3 share their stream types, so with those isKnown is false until an audio frame or maxHeldFrames.
+// MP2 and MP3 share their stream types, and only some LATM is carried, so with those isKnown is false until an audio frame or maxHeldFrames.
 func (s *sender) describeTracks(frames []*demux.Frame) (metadata amf0.ECMAArray, isKnown bool) {
 	for trackIndex, key := range []string{"videocodecid", "audiocodecid"} {
 		if trackIndex >= len(frames[0].Entries) {
@@ -78,8 +79,12 @@ func (s *sender) describeTracks(frames []*demux.Frame) (metadata amf0.ECMAArray,
 		}
 		codec := frames[0].Entries[trackIndex].Codec
 		index := slices.IndexFunc(frames, func(frame *demux.Frame) bool { return frame.TrackIndex == trackIndex })
-		if index < 0 && codec.IsMPEGAudio() && len(frames) < maxHeldFrames {
+		if index >= 0 {
+			codec = frames[index].Format.Codec
+		} else if (codec.IsMPEGAudio() || codec == mpegts.LATM) && len(frames) < maxHeldFrames {
 			return nil, false
+		} else if codec.IsMPEGAudio() {
+			codec = mpegts.MP3
 		}
 		if flv.GetCodecID(codec) != 0 && (index < 0 || codec.IsVideo || flv.IsCarried(frames[index])) {
 			metadata = append(metadata, amf0.ObjectEntry{Key: key, Value: float64(flv.GetCodecID(codec))})
