@@ -22,6 +22,7 @@ import (
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mp4"
 	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/testenv"
 	"github.com/covey-live/baton/protocol"
 )
@@ -387,6 +388,14 @@ func TestOutputThatJoinsLateHasAACWithAProgramConfigElement(t *testing.T) {
 	for _, frame := range mediatest.Demultiplex(t, late...) {
 		require.True(t, frame.IsMainTrack() || mpegts.StartsWithProgramConfig(mpegts.ADTSFrame(frame.Data).GetBlocks()), "an SRT reader may start at any frame")
 	}
+}
+
+func TestKnownIssueOutputThatJoinsAPipeLateHasAACWithAProgramConfigElement(t *testing.T) {
+	const message = "the count of tracks"
+	knownissue.ExpectFailure(t, "K1611", message)
+	chunks := mediatest.SplitLog(t, mediatest.Samples["aac-program-config"].Encode(t))
+	late := chunks[slices.IndexFunc(chunks, func(chunk protocol.Chunk) bool { return chunk.Flags == protocol.FlagKeyframe }):]
+	require.Equal(t, 2, len(mediatest.HashDecodedFrames(t, convertToMP4(t, late))), message)
 }
 
 func TestOpusHeaderIsLittleEndian(t *testing.T) {

@@ -28,16 +28,16 @@ type Muxer struct {
 
 // GetCodecID returns the value of codec in onMetaData, or 0 if a Muxer omits it.
 func GetCodecID(codec mpegts.Codec) uint32 {
-	switch {
-	case codec == mpegts.H264:
+	switch codec {
+	case mpegts.H264:
 		return legacyH264ID
-	case codec == mpegts.H265:
+	case mpegts.H265:
 		return binary.BigEndian.Uint32([]byte("hvc1"))
-	case codec == mpegts.AAC:
+	case mpegts.AAC:
 		return legacyAACHeader >> 4
-	case codec == mpegts.Opus:
+	case mpegts.Opus:
 		return binary.BigEndian.Uint32([]byte("Opus"))
-	case codec == mpegts.MP3:
+	case mpegts.MP3:
 		return legacyMP3Header >> 4
 	default:
 		return 0

@@ -16,6 +16,9 @@ import (
 // maxHeldFrames covers, at 60 frames per second, the 0.7 s by which ffmpeg may delay audio.
 const maxHeldFrames = 48
 
+// codecKeys are the properties of onMetaData, by track index.
+var codecKeys = []string{"videocodecid", "audiocodecid"}
+
 // sender writes frames to a connection whose chunk size is outputChunkBytes.
 type sender struct {
 	conn net.Conn
@@ -43,7 +46,7 @@ func (s *sender) WriteFrames(frames []*demux.Frame) error {
 	defer s.writeMutex.Unlock()
 	if !s.hasMetadata {
 		s.firstFrames = append(s.firstFrames, frames...)
-		metadata, isKnown := s.describeTracks(s.firstFrames)
+		metadata, isKnown := describeTracks(s.firstFrames)
 		if !isKnown {
 			return nil
 		}
@@ -70,25 +73,30 @@ func (s *sender) WriteFrames(frames []*demux.Frame) error {
 
 func (s *sender) flushBuffer() error { return s.writer.buffer.Flush() }
 
-// describeTracks returns onMetaData, without which ffmpeg and some servers wait for a track that does not exist.
-// MP2 and MP3 share their stream types, and only some LATM is carried, so with those isKnown is false until an audio frame or maxHeldFrames.
-func (s *sender) describeTracks(frames []*demux.Frame) (metadata amf0.ECMAArray, isKnown bool) {
-	for trackIndex, key := range []string{"videocodecid", "audiocodecid"} {
-		if trackIndex >= len(frames[0].Entries) {
-			break
-		}
-		codec := frames[0].Entries[trackIndex].Codec
-		index := slices.IndexFunc(frames, func(frame *demux.Frame) bool { return frame.TrackIndex == trackIndex })
-		if index >= 0 {
+// describeTracks returns onMetaData, without which ffmpeg and some servers wait for a track that does not exist. Only a frame
+// shows whether FLV carries some stream types, such as that of MP2 and MP3, so with those isKnown is false until one, or maxHeldFrames.
+func describeTracks(frames []*demux.Frame) (metadata amf0.ECMAArray, isKnown bool) {
+	var omitted demux.OmittedTracks
+	for trackIndex, entry := range frames[0].Entries[:min(len(frames[0].Entries), len(codecKeys))] {
+		codec := entry.Codec
+		switch index := slices.IndexFunc(frames, func(frame *demux.Frame) bool { return frame.TrackIndex == trackIndex }); {
+		case codec == mpegts.Codec{} || codec.IsVideo:
+		case index >= 0 && flv.IsCarried(frames[index]):
 			codec = frames[index].Format.Codec
-		} else if (codec.IsMPEGAudio() || codec == mpegts.LATM) && len(frames) < maxHeldFrames {
+		case index >= 0:
+			omitted.AddFrame(frames[index])
+			continue
+		case flv.GetCodecID(codec) == 0 && len(frames) < maxHeldFrames:
 			return nil, false
-		} else if codec.IsMPEGAudio() {
+		case codec.IsMPEGAudio():
 			codec = mpegts.MP3
 		}
-		if flv.GetCodecID(codec) != 0 && (index < 0 || codec.IsVideo || flv.IsCarried(frames[index])) {
-			metadata = append(metadata, amf0.ObjectEntry{Key: key, Value: float64(flv.GetCodecID(codec))})
+		if flv.GetCodecID(codec) != 0 {
+			metadata = append(metadata, amf0.ObjectEntry{Key: codecKeys[trackIndex], Value: float64(flv.GetCodecID(codec))})
 		}
+	}
+	if text := omitted.String(); text != "" { // ffmpeg prints this, and no warning of onStatus.
+		metadata = append(metadata, amf0.ObjectEntry{Key: "omitted_tracks", Value: text})
 	}
 	return metadata, true
 }

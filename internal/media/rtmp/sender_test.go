@@ -63,6 +63,7 @@ func TestSenderCarriesAndDeclaresOnlyDecodableAudio(t *testing.T) {
 			require.Equal(t, mediatest.HashDecodedFrames(t, input)[:trackCount], mediatest.HashDecodedFrames(t, file))
 			require.Equal(t, trackCount == 2, declaresAudio)
 			require.Equal(t, map[int]string{1: "RTMP omits these tracks, which SRT carries: audio 1 (MP2)"}[trackCount], omission)
+			require.Equal(t, trackCount == 1, bytes.Contains(file, []byte("audio 1 (MP2)")))
 		})
 	}
 }
