@@ -136,3 +136,9 @@ func (n *node) refreshClusterMarkers() error {
 	}
 	return identity.writeMarkers()
 }
+
+// checkReloadedCluster writes nothing, so that a full or failed disk does not prevent a rotation.
+func (n *node) checkReloadedCluster() error {
+	_, err := checkClusterIdentity(n.settings)
+	return err
+}
