@@ -6,4 +6,4 @@
 
 **Fix.** A closed file that is longer is verified in the background at once, which reports each missing record.
 
-**Test.** `TestEarlierPreallocatedStateOfAFileIsFoundWithoutARead`. **Cost:** one read of such a file.
+**Test.** `TestEarlierPreallocatedStateOfAFileIsFoundWithoutARead`, and on real processes `TestBackupUnpackedOverADataDirectoryLeavesNoMissingCopy`. **Cost:** one read of such a file.
