@@ -130,6 +130,7 @@ and [where a storm's time goes](storm-time.md).
 - [Stream keys](stream-keys.md)
 - [One configuration for the fleet](fleet-configuration.md)
 - [Packages and playbooks](packaging.md)
+- [Playbooks under interruptions and lost hosts](playbook-faults.md)
 - [One upgrade path, and a minimum release](release-gate.md)
 - [Withdrawn work: QUIC and the load rewrite](withdrawn-work.md)
 

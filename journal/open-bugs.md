@@ -49,14 +49,4 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1675 | A storm near the CPU limit causes refusals | [The collapse is fixed](takeover-overload.md). A peer whose replies all stop looks like one behind a one-way cut, which needs a [prompt refusal](bugs/k1731-late-refusal-beside-a-slow-peer.md). | None |
 | K1676 | A region's return moves sessions | The handshakes with the returned nodes take [a tenth of the CPU time](background-pacing.md) for 3 s. | None |
 | K1677 | The storm misses 1 s | Detection and two lease rounds take 0.6 s, and a starved standby [adds the rest](storm-time.md). | None |
-| K1680 | Playbooks continue after a dead host | `any_errors_fatal` with `serial` does not end the later batches for an unreachable host. | None |
-| K1681 | An interrupted distribution breaks key pairs | `baton init` issues a new key each time, and `copy-files.yaml` replaces the two files separately. | None |
-| K1682 | A distribution installs foreign credentials | `check-cluster-id.yaml` is skipped without the file, and `reloadCredentials` applies files before it checks the ID. | None |
-| K1683 | Playbooks crash on current Ansible | `hosts.yaml` builds `site_sizes` as text, which is no longer converted to a list. | None |
-| K1684 | Docker 20.10 cannot load the image | `writeImage` writes an OCI layout without `manifest.json`. | None |
-| K1685 | A reload turns off Docker's restart policy | The image has no `StopSignal`, so Docker takes any `docker kill` for a stop. | None |
-| K1686 | An upgrade overwrites the rollback files | The task "Move a manual installation" lacks the manual's `cmp`. | None |
-| K1687 | An unknown `baton_skip` is ignored | `hosts.yaml` does not check that each entry matches a node. | `provision.TestKnownIssuePlaybooksRefuseASkipThatNamesNoNode` |
-| K1688 | `install.yaml` skips a reused machine | It takes an enabled unit for this node's installation. | None |
-| K1689 | Playbooks fail behind a local proxy | `wait-until-ready.yaml` connects from loopback without a PROXY header. | None |
 | K1722 | No archiving while half of the sites are down | The settings that allow deletions need a majority of the sites, and [uploads use them too](bugs/k1721-missing-object-during-an-outage.md). | None |

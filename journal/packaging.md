@@ -14,4 +14,4 @@
 `upgrade.yaml` compares the running executable with the installed one, and not only the package's version. A run that was interrupted between the
 installation and the restart is then completed by the next.
 
-**Not run:** Docker, Grafana itself, and more than four hosts.
+**Not run:** Docker, Grafana itself, and more than four hosts. [A later change](playbook-faults.md) added Docker and faults.

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -20,11 +21,16 @@ var nodeNames = []string{"ams/1", "mil/1", "sto/1", "ams/2"}
 const connectClient = `export BATON_SERVER=https://10.0.0.1:7443,https://10.0.0.2:7443,https://10.0.0.3:7443 BATON_CA_FILE=clients.crt; `
 
 // fleet has a container with systemd and sshd for each node.
-type fleet struct{ shell }
+type fleet struct {
+	shell
+	ansible string
+	cgroup  string
+}
 
-func startFleet(t *testing.T) fleet {
-	f := fleet{newShell(t)}
+// startFleet passes nspawnOptions to systemd-nspawn. Docker does not start at boot.
+func startFleet(t *testing.T, ansible, nspawnOptions string) fleet {
 	cgroup := "/sys/fs/cgroup/baton-test-" + rand.Text()
+	f := fleet{newShell(t), ansible, cgroup}
 	// The kernel refuses to mount cgroup2 directly on top of itself.
 	f.run(`mount -t tmpfs run /run; mount -t tmpfs cover /sys/fs/cgroup; mount -t cgroup2 cgroup /sys/fs/cgroup; ssh-keygen -q -t ed25519 -N '' -f key
 		ip link add bridge0 type bridge; ip address add 10.0.0.254/24 dev bridge0; ip link set bridge0 up`)
@@ -39,7 +45,7 @@ func startFleet(t *testing.T) fleet {
 			ip -n host%[1]d address add 10.0.0.%[1]d/24 dev eth0; ip -n host%[1]d link set eth0 up; ip -n host%[1]d link set lo up`, index+1))
 		f.start(fmt.Sprintf(`mkdir -p %s/%d; echo $$ >%[1]s/%[2]d/cgroup.procs
 			SYSTEMD_NSPAWN_LOCK=0 exec systemd-nspawn --quiet --boot --directory "$%[3]s" --volatile=overlay --machine host%[2]d --register=no --keep-unit --console=pipe \
-				--link-journal=no --network-namespace-path /run/netns/host%[2]d --bind-ro "$PWD/key.pub:/root/.ssh/authorized_keys"`, cgroup, index+1, rootVariable))
+				--link-journal=no --network-namespace-path /run/netns/host%[2]d --bind-ro "$PWD/key.pub:/root/.ssh/authorized_keys" %[4]s`, cgroup, index+1, rootVariable, nspawnOptions))
 	}
 	f.writeFile("topology.yaml", topology)
 	for index := range nodeNames {
@@ -60,7 +66,34 @@ func (f fleet) runRemotely(hostIndex int, script string) string {
 
 func (f fleet) runPlaybook(arguments string) {
 	f.t.Helper()
-	f.run("ansible-playbook deploy/ansible/" + arguments)
+	f.run(f.ansible + " deploy/ansible/" + arguments)
+}
+
+func (f fleet) requirePlaybookFailure(arguments, expectedOutput string) {
+	f.t.Helper()
+	require.Contains(f.t, f.run("! "+f.ansible+" deploy/ansible/"+arguments), expectedOutput)
+}
+
+// readManualCommands returns the blocks of shell commands that follow a heading of docs/operations.md.
+func (f fleet) readManualCommands(heading string) (blocks []string) {
+	_, section, found := strings.Cut(f.run("cat docs/operations.md"), "# "+heading+"\n")
+	require.True(f.t, found, "heading %q", heading)
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
+		blocks = append(blocks, match[1])
+	}
+	return blocks
+}
+
+// runManualCommands runs the first block after a heading for one node. A container cannot load kernel settings.
+func (f fleet) runManualCommands(heading string, hostIndex int) {
+	f.t.Helper()
+	f.run(connectClient + strings.NewReplacer("ams1.example.com", fmt.Sprint("10.0.0.", hostIndex+1), "ams/1", nodeNames[hostIndex],
+		"ssh ", "ssh -F ssh_config ", "scp ", "scp -F ssh_config ", "\nsysctl ", "\n: ").Replace(f.readManualCommands(heading)[0]))
+}
+
+func (f fleet) waitUntilReady(hostIndex int) {
+	f.t.Helper()
+	f.waitUntil(fmt.Sprintf("curl -fsSk -m 10 https://10.0.0.%d:7443/readyz", hostIndex+1))
 }
 
 // listStartTimes returns when each node's process started, in microseconds since the boot of the machine.
@@ -106,7 +139,12 @@ func (f fleet) startPublisher(stream string) (finish func() []byte) {
 }
 
 func TestPlaybooksInstallUpgradeAndRotateUnderLoad(t *testing.T) {
-	f := startFleet(t)
+	t.Parallel()
+	runWithEachAnsible(t, testInstallUpgradeAndRotate)
+}
+
+func testInstallUpgradeAndRotate(t *testing.T, ansible string) {
+	f := startFleet(t, ansible, "")
 	f.run(`cp "$RELEASE.deb" baton.deb`)
 	f.runPlaybook("install.yaml")
 	f.runPlaybook("check.yaml -e baton_ready_timeout=60")
@@ -121,16 +159,16 @@ func TestPlaybooksInstallUpgradeAndRotateUnderLoad(t *testing.T) {
 	f.run(`dpkg-deb --raw-extract baton.deb next; sed -i 's/^Version: .*/&.1/' next/DEBIAN/control; dpkg-deb -Znone --build next next.deb`)
 	installedAt := f.listStartTimes()
 	f.runRemotely(2, "echo 'unknown_key: 1' >>/etc/baton/baton.yaml")
-	require.Contains(t, f.run("! ansible-playbook deploy/ansible/upgrade.yaml -e baton_package=next.deb"), "unknown_key")
+	f.requirePlaybookFailure("upgrade.yaml -e baton_package=next.deb", "unknown_key")
 	f.runPlaybook("install.yaml")
 	for _, playbook := range []string{"install.yaml", "distribute.yaml"} {
-		require.Contains(t, f.run("! ansible-playbook -e baton_directory=missing deploy/ansible/"+playbook), "has another cluster-id")
+		f.requirePlaybookFailure(playbook+" -e baton_directory=missing", "has another cluster-id")
 	}
 	require.Equal(t, f.run("cat cluster/ca.crt"), f.runRemotely(0, "cat /etc/baton/ca.crt"))
 
 	f.runPlaybook("distribute.yaml")
 	for _, playbook := range []string{"restart.yaml", "upgrade.yaml"} { // The hosts are ams/2 and mil/1.
-		require.Contains(t, f.run("! ansible-playbook -e baton_package=next.deb --limit localhost,10.0.0.4,10.0.0.2 deploy/ansible/"+playbook), "are in several sites")
+		f.requirePlaybookFailure(playbook+" -e baton_package=next.deb --limit localhost,10.0.0.4,10.0.0.2", "use baton_skip")
 	}
 	require.Equal(t, installedAt, f.listStartTimes(), "neither a failed check nor a second installation restarts a node")
 
@@ -138,7 +176,7 @@ func TestPlaybooksInstallUpgradeAndRotateUnderLoad(t *testing.T) {
 	upgradedAt := f.listStartTimes()
 	require.IsIncreasing(t, []int{installedAt[0], max(upgradedAt[0], upgradedAt[3]), upgradedAt[1], upgradedAt[2]}, "the order of the sites")
 	require.Greater(t, min(upgradedAt[0], upgradedAt[3]), installedAt[3])
-	require.Equal(t, "/usr/bin/baton\n/lib/systemd/system/baton.service\nbaton\nbaton.service\n", f.runRemotely(1,
+	require.Equal(t, "/usr/bin/baton\n/lib/systemd/system/baton.service\nmanual.service\n", f.runRemotely(1,
 		`readlink /proc/$(systemctl show --value --property MainPID baton)/exe /etc/systemd/system/multi-user.target.wants/baton.service; ls /var/backups/baton`))
 	f.runPlaybook("upgrade.yaml -e baton_package=next.deb")
 	require.Equal(t, upgradedAt, f.listStartTimes(), "a second upgrade restarts no node")
@@ -153,6 +191,8 @@ func TestPlaybooksInstallUpgradeAndRotateUnderLoad(t *testing.T) {
 		f.run(step)
 		f.runPlaybook("distribute.yaml")
 	}
+	f.runManualCommands("Rotate credentials", 0)
+	require.Equal(t, f.run("cat cluster/nodes/ams/1/node.crt"), f.runRemotely(0, "cat /etc/baton/node.crt"))
 	require.Equal(t, upgradedAt, f.listStartTimes(), "a rotation restarts no node")
 	f.runPlaybook("restart.yaml")
 	require.Greater(t, f.listStartTimes()[0], upgradedAt[2])
@@ -161,6 +201,12 @@ func TestPlaybooksInstallUpgradeAndRotateUnderLoad(t *testing.T) {
 	f.run("cp new/ca.crt clients.crt")
 	require.Contains(t, f.run(connectClient+"! baton status --token-file old-token"), "is retired")
 	require.True(t, string(sent) == f.run(connectClient+"baton read --token-file token news 2>read.log"), "the stream differs from its input")
+
+	restartedAt := f.listStartTimes()
+	f.run("echo 'data_directory: /var/lib/baton/other' >cluster/baton.yaml")
+	f.runPlaybook("distribute.yaml")
+	f.requirePlaybookFailure("restart.yaml", "the running node does not use data_directory=/var/lib/baton/other")
+	require.Equal(t, restartedAt, f.listStartTimes(), "no node starts on an empty directory")
 
 	require.Equal(t, "inactive\n", f.runRemotely(0, "dpkg --purge baton >/dev/null 2>&1; test -s /etc/baton/node.key; test -n \"$(ls /var/lib/baton)\"; systemctl is-active baton || true"))
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"archive/tar"
 	"bytes"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 // userID is also the group ID of the node in a container.
 const userID = 65532
 
-// writeImage writes an OCI image layout as a tar archive.
+// writeImage writes an OCI image layout as a tar archive, with the manifest.json that Docker needs.
 func (r release) writeImage(path string) error {
 	image, err := r.buildImage()
 	if err != nil {
@@ -42,6 +43,10 @@ func (r release) writeImage(path string) error {
 	if err != nil {
 		return err
 	}
+	err = r.addDockerManifest(imageLayout, image)
+	if err != nil {
+		return err
+	}
 	var content bytes.Buffer
 	archive := tar.NewWriter(&content)
 	err = errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close())
@@ -49,6 +54,24 @@ func (r release) writeImage(path string) error {
 		return err
 	}
 	return os.WriteFile(path, content.Bytes(), 0o666)
+}
+
+// addDockerManifest names the blobs of image in the format of `docker save`.
+func (r release) addDockerManifest(imageLayout layout.Path, image v1.Image) error {
+	manifest, err := image.Manifest()
+	if err != nil {
+		return err
+	}
+	getBlobPath := func(blob v1.Descriptor) string { return "blobs/" + blob.Digest.Algorithm + "/" + blob.Digest.Hex }
+	descriptor := tarball.Descriptor{Config: getBlobPath(manifest.Config), RepoTags: []string{"baton:" + r.version}}
+	for _, layer := range manifest.Layers {
+		descriptor.Layers = append(descriptor.Layers, getBlobPath(layer))
+	}
+	data, err := json.Marshal(tarball.Manifest{descriptor})
+	if err != nil {
+		return err
+	}
+	return imageLayout.WriteFile("manifest.json", data, 0o644)
 }
 
 func (r release) buildImage() (v1.Image, error) {
@@ -64,8 +87,10 @@ func (r release) buildImage() (v1.Image, error) {
 		OS: "linux", Architecture: r.architecture, Created: v1.Time{Time: r.committedAt}, RootFS: v1.RootFS{Type: "layers"},
 		Config: v1.Config{
 			User: fmt.Sprintf("%d:%[1]d", userID), Entrypoint: []string{"/usr/bin/baton"}, Cmd: []string{"node"},
-			Env:    []string{"PATH=/usr/bin", "RUNTIME_DIRECTORY=/run/baton"},
-			Labels: map[string]string{"org.opencontainers.image.source": sourceURL, "org.opencontainers.image.version": r.version, "org.opencontainers.image.description": description},
+			// Without it, Docker takes any `docker kill` for a manual stop, which turns off the restart policy.
+			StopSignal: "SIGTERM",
+			Env:        []string{"PATH=/usr/bin", "RUNTIME_DIRECTORY=/run/baton"},
+			Labels:     map[string]string{"org.opencontainers.image.source": sourceURL, "org.opencontainers.image.version": r.version, "org.opencontainers.image.description": description},
 		},
 	})
 	if err != nil {

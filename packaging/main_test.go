@@ -12,8 +12,16 @@ import (
 	"testing"
 )
 
-// rootVariable names a Debian root filesystem for the hosts. .ci/run shows how to create it.
-const rootVariable = "BATON_TEST_ROOT_FILESYSTEM"
+// .ci/run shows how to create what these variables name.
+const (
+	// rootVariable names a Debian root filesystem for the hosts.
+	rootVariable = "BATON_TEST_ROOT_FILESYSTEM"
+	// previousVariable names the executable of release 0.4.
+	previousVariable = "BATON_TEST_PREVIOUS_EXECUTABLE"
+	// oldestAnsibleVariable and newestAnsibleVariable name the ansible-playbook of the supported versions.
+	oldestAnsibleVariable = "BATON_TEST_OLDEST_ANSIBLE"
+	newestAnsibleVariable = "BATON_TEST_NEWEST_ANSIBLE"
+)
 
 // releasePath names the outputs of build-release without their extensions.
 var releasePath string
@@ -35,6 +43,16 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// runWithEachAnsible runs test in parallel subtests. ansible is the path of ansible-playbook.
+func runWithEachAnsible(t *testing.T, test func(t *testing.T, ansible string)) {
+	for name, variable := range map[string]string{"oldest": oldestAnsibleVariable, "newest": newestAnsibleVariable} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, os.Getenv(variable))
+		})
+	}
+}
+
 func buildRelease() (path string, err error) {
 	build := exec.Command("../scripts/build-release", "linux/"+runtime.GOARCH)
 	build.Stderr = os.Stderr
@@ -47,14 +65,16 @@ func buildRelease() (path string, err error) {
 }
 
 func findMissingRequirement() error {
-	for _, name := range []string{"ansible-playbook", "ip", "nsenter", "ssh", "systemd-nspawn", "umoci"} {
+	for _, name := range []string{"curl", "ip", "nsenter", "ssh", "systemd-nspawn", "umoci"} {
 		_, err := exec.LookPath(name)
 		if err != nil {
 			return err
 		}
 	}
-	if os.Getenv(rootVariable) == "" {
-		return fmt.Errorf("%s is not set", rootVariable)
+	for _, name := range []string{rootVariable, previousVariable, oldestAnsibleVariable, newestAnsibleVariable} {
+		if os.Getenv(name) == "" {
+			return fmt.Errorf("%s is not set", name)
+		}
 	}
 	return exec.Command("unshare", "--net", "true").Run()
 }

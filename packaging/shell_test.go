@@ -22,11 +22,19 @@ type shell struct {
 	directory string
 	// initPID is the first process of the namespaces. The kernel kills all others when it exits.
 	initPID int
+	// environment has further variables, as NAME=VALUE.
+	environment []string
+}
+
+// newEmptyShell is like newShell without the release.
+func newEmptyShell(t *testing.T) shell {
+	s := shell{t: t, directory: t.TempDir()}
+	s.initPID = startNamespaces(t) // Its cleanup precedes that of the directory, in which nodes write.
+	return s
 }
 
 func newShell(t *testing.T) shell {
-	s := shell{t: t, directory: t.TempDir()}
-	s.initPID = startNamespaces(t) // Its cleanup precedes that of the directory, in which nodes write.
+	s := newEmptyShell(t)
 	s.run(`tar -xzf "$RELEASE.tar.gz" --strip-components=1`)
 	return s
 }
@@ -53,6 +61,7 @@ func startNamespaces(t *testing.T) (initPID int) {
 func (s shell) createCommand(script string) *exec.Cmd {
 	command := exec.Command("nsenter", "--target", strconv.Itoa(s.initPID), "--net", "--mount", "--cgroup", "--pid", "env", "--chdir", s.directory, "sh", "-ec", script)
 	command.Env = append(os.Environ(), "PATH="+s.directory+":"+os.Getenv("PATH"), "RELEASE="+releasePath, "LC_ALL=C.UTF-8")
+	command.Env = append(command.Env, s.environment...)
 	return command
 }
 

@@ -5,6 +5,6 @@
   hosts: baton
   become: true
   gather_facts: false
-  any_errors_fatal: true
   tasks:
+    - import_tasks: tasks/inspect.yaml
     - import_tasks: tasks/wait-until-ready.yaml

@@ -1,13 +1,15 @@
 # Renews the certificates, and makes every node load its current files. See docs/operations.md.
 - import_playbook: hosts.yaml
 - import_playbook: init.yaml
+  vars: {can_create_cluster: false}
 
 - name: Distribute the files
   hosts: baton
   become: true
   gather_facts: false
+  vars: {copies_files: true}
   tasks:
-    - import_tasks: tasks/check-cluster-id.yaml
+    - import_tasks: tasks/inspect.yaml
     - import_tasks: tasks/copy-files.yaml
-    - name: Reload the node
-      ansible.builtin.command: systemctl reload baton
+    - name: Install the files, and reload the node
+      ansible.builtin.script: install-node.sh distribute
