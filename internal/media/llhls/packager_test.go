@@ -148,3 +148,12 @@ func TestPlaylistNamesTheOmittedTracks(t *testing.T) {
 		require.Equal(t, isOmitted, strings.Contains(formatPlaylist(&Playlist{segments: segments}), "\n# Omitted tracks: audio 2 (AAC)\n"), name)
 	}
 }
+
+// hls.js would start without the video track, and stop at the second segment.
+func TestPlaylistOmitsAFirstSegmentWithoutAPicture(t *testing.T) {
+	chunks := encoder{seconds: 7, frameRate: 25, batchSeconds: 0.02, keyframeSeconds: 2}.encodeLog(t)[25:]
+	chunks[0].Flags = protocol.FlagDiscontinuity | protocol.FlagSplit // As after a broadcast timeout within a GOP.
+	playlist := newPlaylist(packageChunks(t, chunks, hls.Sequence{}), 0, true)
+	require.Len(t, playlist.served, 4)
+	require.Equal(t, playlist.served[1:], playlist.segments)
+}
