@@ -14,7 +14,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1612 | MP2 audio is silently omitted | `mp4.CheckFrame` carries only AAC and Opus, and no reply names an omitted track. | `mp4.TestKnownIssueFileKeepsMP2` |
 | K1613 | The RTMP output's Opus header is big-endian | `flv.encodeConfiguration` uses mediacommon's `IDHeader.Marshal`. | `rtmp.TestKnownIssueOpusHeaderIsLittleEndian` |
 | K1940 | A pause of the video after an open or large GOP stalls `live.m3u8` | `pictureGroup` can repeat only the pictures since an IDR frame, up to 4 MiB. | `llhls.TestKnownIssuePauseAfterAnOpenGOPIsFilled` |
-| K1619 | Players in one page share six connections | `newHTTPServer` allows only HTTP/1.1. | `api.TestKnownIssueServerAcceptsHTTP2` |
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
 | K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |
 | K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | `forward.TestKnownIssueRunFailsIfATargetRefusesAllMedia` |
@@ -23,7 +22,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1642 | The last chunks of a half-connected owner are late | By the code, `stream.queryOwner` waits on dead control connections, and nobody seals a segment whose owner is still heard. | None |
 | K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |
 | K1646 | A stalled SRT reader stays connected | `sender.handleReplies` resets its timeout at any packet. | `srt.TestKnownIssueReaderThatAcceptsNothingIsDisconnected` |
-| K1647 | A cut-off node keeps its live outputs | `logSource.ReadChunks` retries without a limit. | None |
 | K1648 | A live reader skips to old keyframes | `Cursor.advanceLive` applies its lookup two batches late, and a reconnect does none. | None |
 | K1649 | A stalled live reader never skips | Only the node judges lateness, and it does not count bytes that wait in the socket. | None |
 | K1650 | A live reader fails behind retention | `Reader.OpenLiveRead` tolerates only `bad_offset`. | None |
@@ -37,7 +35,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1661 | A competing resume takes over 2 s | Rival proposals preempt each other, and each retry backs off. | None |
 | K1662 | A read by time is slow during handoffs | Its lookups are sequential. | None |
 | K1663 | MP4 and `replay.m3u8` start late | Their index needs a scan of the whole range, which MP4 repeats for each `Range`. | None |
-| K1664 | Live outputs are refused at about 50 streams | Their budget is a constant 576 MiB. | None |
 | K1665 | The recommended bitrate leaves a backlog | On several connections, acks come in batches. | None |
 | K1666 | A corrupt chunk is repaired late | Not traced; seeds 900819882965, 900819905791, 900819918897 and 900819920278 showed it in 0.4, but not since. | None |
 | K1667 | A segment with two replicas is not rolled | Not traced; seed 900819892008 showed it in 0.4, but not since. | None |

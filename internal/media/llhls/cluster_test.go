@@ -29,6 +29,8 @@ type growingLog struct {
 	chunks []protocol.Chunk
 	// startOffset is the first retained one.
 	startOffset protocol.Offset
+	// readDelay is the time that the first batch of a source takes. Each further one takes a tenth of the last.
+	readDelay time.Duration
 
 	mutex          sync.Mutex
 	committedCount int
@@ -91,15 +93,17 @@ func (l *growingLog) ReadRange(_ context.Context, _ string, from, end protocol.O
 }
 
 type growingSource struct {
-	log  *growingLog
-	from protocol.Offset
+	log   *growingLog
+	from  protocol.Offset
+	delay time.Duration
 }
 
 func (s *growingSource) ReadChunks(ctx context.Context) ([]protocol.Chunk, error) {
 	for {
 		chunks, isEnded, changed := s.log.listChunks(s.from)
 		if len(chunks) > 0 {
-			s.from = chunks[len(chunks)-1].End()
+			time.Sleep(s.delay)
+			s.from, s.delay = chunks[len(chunks)-1].End(), s.delay/10
 			return chunks, nil
 		}
 		if isEnded {
@@ -119,7 +123,7 @@ func (*growingSource) Close() {}
 func (l *growingLog) startNode(t *testing.T) *Service {
 	service := NewService(Config{
 		OpenBroadcast: func(_ context.Context, _ string, from, _ protocol.Offset) (feed.Source, error) {
-			return &growingSource{l, from}, nil
+			return &growingSource{l, from, l.readDelay}, nil
 		},
 		Budget: &feed.Budget{MaxBytes: 1 << 30}, Log: l, Index: hls.NewService(l),
 	})

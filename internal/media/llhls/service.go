@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/serverkit/budget"
@@ -41,6 +42,7 @@ const (
 
 // Log is the part of logreader.Reader that the service uses.
 type Log interface {
+	ResolveSnapshot(ctx context.Context, stream string) (read.Snapshot, error)
 	ReadRange(ctx context.Context, stream string, from, end protocol.Offset) iter.Seq2[protocol.Chunk, error]
 }
 

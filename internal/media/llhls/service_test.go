@@ -142,3 +142,18 @@ func TestWindowOf6MbpsTakes9MB(t *testing.T) {
 		require.Less(t, sumBytes/(2*frameRate), int64(9_000_000))
 	})
 }
+
+func TestFirstPlaylistHasWhatWasCommittedWhileTheNodeRead(t *testing.T) {
+	chunks := encoder{seconds: 12, frameRate: 25, keyframeSeconds: 2}.encodeLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		log := newGrowingLog(chunks)
+		log.readDelay = time.Second
+		log.commitChunks(9 * 25)
+		node := log.startNode(t)
+		require.Empty(t, reloadPlaylist(t, node))
+		log.commitChunks(11 * 25)
+		playlist, err := node.GetPlaylist(t.Context(), "news", nil)
+		require.NoError(t, err)
+		require.True(t, playlist.HasPosition(Position{Segment: 5, Part: 3, HasPart: true}))
+	})
+}

@@ -39,6 +39,7 @@ type window struct {
 	demuxerBytes int
 	// servedOffset excludes the segments that only supply the state for the later ones.
 	servedOffset protocol.Offset
+	target       catchUpTarget
 }
 
 // windowState is immutable. replaced is closed when a later state exists.
@@ -127,6 +128,7 @@ func (w *window) followStream(ctx context.Context) error {
 	}
 	plan := planStart(recent.Segments)
 	w.packager, w.servedOffset = newPackager(recent.Segments[:plan.firstIndex+1]), plan.servedOffset
+	w.target = catchUpTarget{offset: recent.CommittedOffset, isEnded: recent.IsEnded}
 	w.packager.chargePart = func() error { return w.chargeStep(ctx) }
 	err = w.loadAudioFormat(ctx)
 	if err != nil {
@@ -155,8 +157,7 @@ func (w *window) followStream(ctx context.Context) error {
 		if err != nil || readErr != nil {
 			return cmp.Or(err, readErr)
 		}
-		// An earlier playlist would put its viewers behind.
-		if end := demuxer.GetEndOffset(); end > recent.CommittedOffset || (end == recent.CommittedOffset && !recent.IsEnded) {
+		if w.hasCaughtUp(ctx, demuxer.GetEndOffset()) {
 			w.publishPlaylist(w.packager.listLiveSegments())
 		}
 	}
