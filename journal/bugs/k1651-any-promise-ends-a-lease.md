@@ -21,5 +21,7 @@ Two wrong guesses. The wait first grew with the reply margin, which is seconds j
 
 **Tests.** The oracle requires a cause for every `lease_lost`; 46 of 200 seeds failed that before. A quarter of the seeds also preempt every owner in normal operation, where no connection may fail.
 See `preemption_test.go` in `internal/testkit/sim`, and the model `C-preemption`. Two tests asserted that a rejected roll or seal closes the connection, and now assert that it continues.
+Scripts report each preemption, since two mutants survived once it cost no connection. The promise check assumed one epoch per attempt; it now accepts a later one that an event announces,
+and checks every event against the epochs of the chunks that were read.
 
 **Cost.** A replaced publisher learns of it up to 0.5 s and one read later. A preemption delays acks by that plus a takeover, and appears as an interruption in the events. A fence is 12 bytes longer.

@@ -55,12 +55,22 @@ func (s *stream) checkDeliveries() (events []history.Delivery) {
 
 func (s *stream) mayBeTrue(d history.Delivery) bool {
 	offset := d.Data.Offset
+	isOver := func(epoch int64) bool {
+		return epoch < d.Data.Epoch || epoch == d.Data.Epoch && (d.Type == interrupted || d.Type == ended)
+	}
+	for _, r := range s.Reads {
+		if !r.IsRaw && slices.ContainsFunc(r.Ranges, func(part history.Range) bool { return isOver(part.Epoch) && part.Offset+part.Length > offset }) {
+			return false
+		}
+	}
 	for _, a := range s.resumes {
 		if a.Epoch > d.Data.Epoch && a.ResumeOffset < offset {
 			return false
 		}
-		isOver := a.Epoch < d.Data.Epoch || a.Epoch == d.Data.Epoch && (d.Type == interrupted || d.Type == ended)
-		if isOver && a.getHighestAck() > offset {
+		continuesLater := func(later history.Delivery) bool {
+			return (later.Type == started || later.Type == resumed) && !isOver(later.Data.Epoch) && s.mayHaveEpoch(a, later.Data.Epoch)
+		}
+		if isOver(a.Epoch) && a.getHighestAck() > offset && !slices.ContainsFunc(s.Deliveries, continuesLater) {
 			return false
 		}
 	}
@@ -72,6 +82,11 @@ func (s *stream) mayBeTrue(d history.Delivery) bool {
 		return s.mayEndAt(offset, d.At)
 	}
 	return true
+}
+
+// mayHaveEpoch also covers an epoch that the attempt takes without another Resume, after a takeover that replaced nobody.
+func (s *stream) mayHaveEpoch(a attempt, epoch int64) bool {
+	return epoch >= a.Epoch && !slices.ContainsFunc(s.resumes, func(other attempt) bool { return other.Epoch > a.Epoch && other.Epoch <= epoch })
 }
 
 func (s *stream) checkEventSequence(events []history.Delivery) {
@@ -99,7 +114,9 @@ func (s *stream) checkEventsAreComplete(events []history.Delivery) {
 			expectEnded(a.EndOffset)
 		}
 		if a.getHighestAck() > a.ResumeOffset {
-			isDelivered := slices.ContainsFunc(events, func(d history.Delivery) bool { return d.Data.Epoch == a.Epoch && d.Data.Offset == a.ResumeOffset })
+			isDelivered := slices.ContainsFunc(events, func(d history.Delivery) bool {
+				return s.mayHaveEpoch(a, d.Data.Epoch) && d.Data.Offset == a.ResumeOffset
+			})
 			s.expect("event_is_delivered", isDelivered, "no %s or %s for %v", started, resumed, a)
 		}
 	}

@@ -105,6 +105,17 @@ func TestEachRuleDetectsItsViolation(t *testing.T) {
 	}
 }
 
+func TestAttemptMayContinueInALaterEpoch(t *testing.T) {
+	f := newFixture()
+	f.stream.Deliveries = append(f.stream.Deliveries[:5:5],
+		newDelivery(11.4, interrupted, "b", 3, 400), newDelivery(11.45, resumed, "b", 4, 400), newDelivery(14, ended, "b", 5, 500))
+	require.Contains(t, CheckHistory(f.History, true).Violations, "event_is_true", "the chunk at offset 400 has epoch 3")
+	f.audit.Ranges[4].Epoch = 4
+	require.NotContains(t, CheckHistory(f.History, true).Violations, "event_is_true")
+	f.stream.Deliveries = slices.Delete(f.stream.Deliveries, 6, 7)
+	require.Contains(t, CheckHistory(f.History, true).Violations, "event_is_true", "no event resumes the attempt")
+}
+
 func TestLiveReadNeedsDurableChunksAndACauseForItsEnd(t *testing.T) {
 	for name, test := range map[string]struct {
 		corrupt      func(*fixture)
