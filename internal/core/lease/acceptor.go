@@ -214,12 +214,17 @@ func (s *Service) handleList(from env.Sender, request *listRequest) {
 		return
 	}
 	s.reportDiskWait(from.Node, request.roundHeader)
+	if s.pendingListings[request.RoundID] { // That reply serves the retransmission too.
+		return
+	}
+	s.pendingListings[request.RoundID] = true
 	var trimOffset uint64
 	var entries []env.KeyValue
 	s.table.queryRange(request.formatKey(0), request.formatKey(trimPosition)+"\x00", func(reader env.RegisterReader) (err error) {
 		trimOffset, entries, err = request.readEntries(reader)
 		return err
 	}, func(err error) {
+		delete(s.pendingListings, request.RoundID)
 		reply := s.newRoundReply(from.Node, request.roundHeader)
 		if err != nil || reply == nil {
 			return

@@ -6,6 +6,10 @@ import (
 	"github.com/covey-live/baton/internal/core/env"
 )
 
+// maxComparedKeyCount is the number of written keys whose comparison costs about as much as a query on cached blocks.
+// Without a limit, each query would cost more the longer the store's queue is, and that queue would never shrink.
+const maxComparedKeyCount = 4096
+
 // keyLoad is a read of one key into the cache. A write of the key cancels it.
 type keyLoad struct {
 	key string
@@ -14,7 +18,9 @@ type keyLoad struct {
 // writeLogEntry is an element of the list of a table's writes, which only pending reads keep alive.
 type writeLogEntry struct {
 	entries []env.KeyValue
-	next    *writeLogEntry
+	// keyCount is the sum of the lengths of entries up to this element.
+	keyCount int
+	next     *writeLogEntry
 }
 
 func (w *writeLogEntry) hasLaterWrite(from, end string) bool {
@@ -88,7 +94,7 @@ func (t *table) loadKeys(keys []string, done func(error)) {
 func (t *table) queryRange(from, end string, query func(env.RegisterReader) error, done func(error)) {
 	seen := t.lastWrite
 	t.store.Query(query, func(err error) {
-		if err == nil && seen.hasLaterWrite(from, end) {
+		if err == nil && (t.lastWrite.keyCount-seen.keyCount > maxComparedKeyCount || seen.hasLaterWrite(from, end)) {
 			err = query(t.getBlockingReader())
 		}
 		done(t.checkRead(err))
@@ -109,7 +115,7 @@ func (t *table) invalidateReads(entries []env.KeyValue) {
 	for _, entry := range entries {
 		delete(t.loads, entry.Key)
 	}
-	t.lastWrite.next = &writeLogEntry{entries: entries}
+	t.lastWrite.next = &writeLogEntry{entries: entries, keyCount: t.lastWrite.keyCount + len(entries)}
 	t.lastWrite = t.lastWrite.next
 }
 

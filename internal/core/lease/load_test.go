@@ -64,3 +64,42 @@ func TestSlowReadDoesNotReplaceALaterWrite(t *testing.T) {
 	c.RunFor(time.Second)
 	require.Equal(t, [][]env.KeyValue{written, written, written, written}, results)
 }
+
+// countingStore counts the queries that its table submits.
+type countingStore struct {
+	env.RegisterStore
+	queryCount int
+}
+
+func (s *countingStore) Query(query func(env.RegisterReader) error, done func(error)) {
+	s.queryCount++
+	s.RegisterStore.Query(query, done)
+}
+
+func TestRetransmittedListingQueuesNoSecondQuery(t *testing.T) {
+	c := newCluster(t, 3)
+	c.createDescriptors(0, 3)
+	for _, node := range c.Nodes {
+		node.Disk.RegisterReadLatency = RoundTimeout / 2
+	}
+	store := &countingStore{RegisterStore: c.services[nodeA].table.store}
+	c.services[nodeA].table.store = store
+	countBefore := c.GetCounter(retransmissionsMetric.Name)
+	require.Len(t, c.listAfter(0, 10), 3)
+	require.Greater(t, c.GetCounter(retransmissionsMetric.Name), countBefore)
+	require.Equal(t, 1, store.queryCount)
+	require.Empty(t, c.services[nodeA].pendingListings)
+}
+
+func TestQueryComparesABoundedNumberOfLaterWrites(t *testing.T) {
+	c := newCluster(t, 3)
+	c.RunFor(time.Second)
+	node, registers := c.GetNode(nodeA), c.services[nodeA].table
+	for keyCount, expectedCount := range map[int]int{maxComparedKeyCount / 2: 0, maxComparedKeyCount + 1: 1} {
+		countBefore := node.GetCounter(blockingReadsMetric.Name)
+		registers.scanAsync("test", "test\x00", 9, func([]env.KeyValue, error) {})
+		registers.invalidateReads(make([]env.KeyValue, keyCount))
+		c.RunFor(time.Second)
+		require.Equal(t, expectedCount, node.GetCounter(blockingReadsMetric.Name)-countBefore, "the repetitions after %d other keys", keyCount)
+	}
+}

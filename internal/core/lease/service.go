@@ -57,6 +57,8 @@ type Service struct {
 	lostNodes    map[topology.NodeID]bool
 	leavingNodes map[topology.NodeID]bool
 	nextNoticeAt map[topology.NodeID]time.Duration
+	// pendingListings has the RoundID of each listRequest whose query has not completed.
+	pendingListings map[uint64]bool
 
 	// rounds is bounded by the callers: each round but a watch ends within about slowRoundTimeout.
 	rounds map[uint64]*round
@@ -104,18 +106,19 @@ type Status struct {
 // the service calls env.Topology.SetMap, possibly before NewService returns.
 func NewService(environment *env.Env, store env.RegisterStore) (*Service, error) {
 	s := &Service{
-		env:           environment,
-		table:         newTable(environment, store),
-		lostNodes:     map[topology.NodeID]bool{},
-		leavingNodes:  map[topology.NodeID]bool{},
-		nextNoticeAt:  map[topology.NodeID]time.Duration{},
-		bulkCopies:    map[int]*fetch{},
-		rounds:        map[uint64]*round{},
-		prepareRounds: map[registerID]*round{},
-		updates:       map[registerID][]*registerUpdate{},
-		shards:        make([]localShard, environment.Topology.Map().ShardCount),
-		subscriptions: map[registerID][]subscription{},
-		precedences:   map[registerID]precedence{},
+		env:             environment,
+		table:           newTable(environment, store),
+		lostNodes:       map[topology.NodeID]bool{},
+		leavingNodes:    map[topology.NodeID]bool{},
+		pendingListings: map[uint64]bool{},
+		nextNoticeAt:    map[topology.NodeID]time.Duration{},
+		bulkCopies:      map[int]*fetch{},
+		rounds:          map[uint64]*round{},
+		prepareRounds:   map[registerID]*round{},
+		updates:         map[registerID][]*registerUpdate{},
+		shards:          make([]localShard, environment.Topology.Map().ShardCount),
+		subscriptions:   map[registerID][]subscription{},
+		precedences:     map[registerID]precedence{},
 	}
 	s.recordDecoder = &s.table.recordDecoder
 	for _, counter := range counters {

@@ -54,8 +54,8 @@ var leaseMutants = []Mutant{
 	},
 	{
 		Name: "L2 a slow scan includes later votes", File: "core/lease/load.go", Test: "core/lease.TestSlowReadDoesNotReplaceALaterWrite",
-		Original:    "err == nil && seen.hasLaterWrite(from, end)",
-		Replacement: "seen == nil",
+		Original:    "|| seen.hasLaterWrite(from, end)",
+		Replacement: "",
 	},
 	{
 		Name: "L2 resume only once chosen", File: "core/ingest/proposal.go", Test: "testkit/sim.TestEncoderResumesOnlyOnceItsRecordIsChosen",
