@@ -164,6 +164,10 @@ func (startIndex) ListRecentSegments(context.Context, string, time.Duration, fun
 	return hls.RecentSegments{Segments: []hls.RecentSegment{{}}}, nil
 }
 
+func (startIndex) FindEarlierSets(context.Context, string, protocol.Offset) (mpegts.ParameterSets, error) {
+	return nil, nil
+}
+
 func (startIndex) FindEarlierAudio(context.Context, string, protocol.Offset) (start, end protocol.Offset, err error) {
 	return 0, 0, nil
 }

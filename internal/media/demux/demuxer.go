@@ -42,6 +42,8 @@ type VisitFunc func(Frame) error
 type Demuxer struct {
 	// WaitsForNextPicture is for a file. A picture then never ends with its chunk, which a muxer may do only at times.
 	WaitsForNextPicture bool
+	// EarlierSets are the parameter sets that precede the first chunk, or nil. The Demuxer modifies them.
+	EarlierSets mpegts.ParameterSets
 
 	// visit is that of the current call.
 	visit     VisitFunc
@@ -208,6 +210,9 @@ func (d *Demuxer) scanTables(packet mpegts.Packet) {
 			d.completePES(t)
 			d.releaseAllFrames()
 			*t = track{index: index, entry: entry}
+			if index == VideoTrack && d.entries == nil {
+				t.updateSets(d.EarlierSets)
+			}
 		}
 	}
 	d.entries = entries

@@ -2,8 +2,10 @@ package hls
 
 import (
 	"context"
+	"maps"
 	"time"
 
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -85,4 +87,19 @@ func (s *Service) FindEarlierAudio(ctx context.Context, stream string, offset pr
 		return 0, 0, nil
 	}
 	return min(start, end), end, l.err
+}
+
+// FindEarlierSets returns a copy of the parameter sets that the first keyframe of the segment at offset lacks.
+// It returns none if that keyframe needs none, or if they are trimmed or unavailable.
+func (s *Service) FindEarlierSets(ctx context.Context, stream string, offset protocol.Offset) (mpegts.ParameterSets, error) {
+	l := s.newLookup(ctx, byteRange{stream, offset, offset})
+	own := l.summarizeSegment(offset)
+	if l.err != nil || !own.video.Codec.HasNALUnits() || own.firstKeyframe.ParameterSets.IsComplete(own.video.Codec) {
+		return nil, l.err
+	}
+	sets := l.findParameterSets(offset, own.video.Codec)
+	if protocol.GetCode(l.err) == protocol.CodeUnavailable {
+		return nil, nil
+	}
+	return maps.Clone(sets), l.err
 }

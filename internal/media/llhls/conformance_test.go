@@ -106,14 +106,15 @@ func TestNodesThatStartAtRandomTimesAgreeAndFollowTheSpecification(t *testing.T)
 			}
 			chunks := mediatest.SplitLog(t, sessions...)
 			synctest.Test(t, func(t *testing.T) {
-				checkBroadcast(t, random, chunks, e.audioDelay < 0)
+				checkBroadcast(t, random, chunks, e)
 			})
 		})
 	}
 }
 
-// If audioLeads, the first pictures after a pause of the video arrive late, and get other times than their chunks have.
-func checkBroadcast(t *testing.T, random *rand.Rand, chunks []protocol.Chunk, audioLeads bool) {
+func checkBroadcast(t *testing.T, random *rand.Rand, chunks []protocol.Chunk, e encoder) {
+	// The first pictures after a pause of the video may start later than their chunks, and move if the audio leads.
+	audioLeads, hasVideoPause := e.audioDelay < 0, e.videoPause.end > e.videoPause.start
 	// The timestamps of the chunks bound the window, and do not show the duration of the last segment of a timeline.
 	timelineEnd := len(chunks)
 	if index := slices.IndexFunc(chunks[1:], func(chunk protocol.Chunk) bool { return chunk.Flags&protocol.FlagDiscontinuity != 0 }); index >= 0 {
@@ -132,7 +133,11 @@ func checkBroadcast(t *testing.T, random *rand.Rand, chunks []protocol.Chunk, au
 		if count > len(chunks) {
 			time.Sleep(endListDelay)
 		}
-		count += 1 + random.IntN(2*len(chunks)/stepCount+1)
+		// The viewer would miss parts in a longer step.
+		start, end := count, count+1+random.IntN(2*len(chunks)/stepCount+1)
+		for count++; count < min(end, len(chunks)) && chunks[count].Timestamp-chunks[start].Timestamp < time.Second; {
+			count++
+		}
 		log.commitChunks(count)
 		text = reloadPlaylist(t, first)
 		if text == "" {
@@ -142,7 +147,7 @@ func checkBroadcast(t *testing.T, random *rand.Rand, chunks []protocol.Chunk, au
 		v.loadPlaylist(t, first, text)
 		if previous.segments != nil && count <= timelineEnd && !audioLeads {
 			require.GreaterOrEqual(t, v.playlist.targetDuration, previous.targetDuration)
-			if v.playlist.segments[0].number > previous.segments[0].number && v.playlist.targetDuration == previous.targetDuration {
+			if v.playlist.segments[0].number > previous.segments[0].number && v.playlist.targetDuration == previous.targetDuration && !hasVideoPause {
 				validateRemoval(t, v.playlist)
 			}
 		}

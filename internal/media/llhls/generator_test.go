@@ -1,6 +1,7 @@
 package llhls
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -32,7 +33,9 @@ type encoder struct {
 	audioPause, videoPause interval
 	// paddingBytes are added to each picture.
 	paddingBytes int
-	isMono       bool
+	// omitsSets keeps the parameter sets out of all but the first keyframe.
+	omitsSets bool
+	isMono    bool
 }
 
 func drawEncoder(random *rand.Rand) encoder {
@@ -45,7 +48,7 @@ func drawEncoder(random *rand.Rand) encoder {
 		seconds: 45 + 3*random.Float64(), frameRate: draw(0, 1, 5, 8, 12, 12.5, 24000.0/1001, 25, 25, 30000.0/1001, 30, 60), batchSeconds: draw(0, 0.02, 0.02, 0.35, 0.35, 0.7, 2.5),
 		keyframeSeconds: draw(0.5, 1, 2, 2, 2.5, 6, 10), sceneCutRate: draw(0, 0, 0.01), dropRate: draw(0, 0.01), audioDelay: draw(0, 0, 0, 0.5, 3, -0.5, -2),
 	}
-	e.audioDelay = min(e.audioDelay, 3.5-e.batchSeconds)
+	e.omitsSets, e.audioDelay = e.keyframeSeconds == 2.5, min(e.audioDelay, 3.5-e.batchSeconds)
 	switch {
 	case e.frameRate == 0:
 		e.batchSeconds = cmp.Or(e.batchSeconds, 0.35)
@@ -99,6 +102,9 @@ func (e encoder) encodeSession(random *rand.Rand) (data []byte) {
 		case seconds > keyframeSeconds-0.01 || random.Float64() < e.sceneCutRate:
 			addWrite(templates[0], seconds, seconds)
 			keyframeSeconds = seconds + e.keyframeSeconds
+			if e.omitsSets {
+				templates[0].Data = templates[0].Data[bytes.LastIndex(templates[0].Data, mpegts.StartCode):]
+			}
 		case random.Float64() < e.dropRate:
 			index += random.IntN(12)
 		default:

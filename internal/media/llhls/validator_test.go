@@ -110,13 +110,13 @@ func validatePlaylist(t *testing.T, p parsedPlaylist) {
 	}
 }
 
-// validateRemoval checks that p, which lacks a segment of its predecessor, still has three target durations. A pause of the video may end within a part.
+// validateRemoval checks that p, which lacks a segment of its predecessor, still has three target durations.
 func validateRemoval(t *testing.T, p parsedPlaylist) {
 	var duration float64
 	for _, listed := range p.segments {
 		duration += listed.duration
 	}
-	require.Greater(t, duration, max(3*p.targetDuration, windowDuration.Seconds())-p.partTarget, "6.2.2")
+	require.Greater(t, duration, max(3*p.targetDuration, windowDuration.Seconds())-0.01, "6.2.2")
 }
 
 // validateReload checks the rules of RFC 8216bis for the change from previous to p.

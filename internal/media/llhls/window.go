@@ -130,17 +130,22 @@ func (w *window) followStream(ctx context.Context) error {
 	w.packager, w.servedOffset = newPackager(recent.Segments[:plan.firstIndex+1]), plan.servedOffset
 	w.target = catchUpTarget{offset: recent.CommittedOffset, isEnded: recent.IsEnded}
 	w.packager.chargePart = func() error { return w.chargeStep(ctx) }
-	err = w.loadAudioFormat(ctx)
+	var demuxer demux.Demuxer
+	start := w.packager.first.Mark.Offset
+	startCtx, cancel := w.limitStartTime(ctx)
+	defer cancel()
+	demuxer.EarlierSets, err = w.service.Index.FindEarlierSets(startCtx, w.stream, start)
+	if err == nil {
+		err = w.loadAudioFormat(startCtx)
+	}
 	if err != nil {
 		return err
 	}
-	start := w.packager.first.Mark.Offset
 	source, err := w.service.OpenBroadcast(ctx, w.stream, start, start)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	var demuxer demux.Demuxer
 	addFrame := func(frame demux.Frame) error {
 		err := w.chargeStep(ctx)
 		if err != nil {
@@ -223,8 +228,6 @@ func (w *window) loadAudioFormat(ctx context.Context) error {
 		w.packager.latestAudio = w.audio.getFormat()
 		return nil
 	}
-	ctx, cancel := w.limitStartTime(ctx)
-	defer cancel()
 	start, end, err := w.service.Index.FindEarlierAudio(ctx, w.stream, w.packager.first.Mark.Offset)
 	if err != nil || start == end {
 		return err
