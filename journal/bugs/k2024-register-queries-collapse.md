@@ -10,6 +10,7 @@
 
 **Fix.** After 4,096 written keys a query is repeated without a comparison, and a listing has one query per round. The first trigger is fixed with K2022.
 
-**Tests.** `TestQueryComparesABoundedNumberOfLaterWrites`, `TestRetransmittedListingQueuesNoSecondQuery`. With these fixes, two runs on three shared CPUs had no collapse. Their declarations still took 113 s and over 240 s.
+**Tests.** `TestQueryComparesABoundedNumberOfLaterWrites`, `TestRetransmittedListingQueuesNoSecondQuery`. With these fixes, two runs on three shared CPUs had no collapse, and neither had one with only K2022's fix, so no run isolates the other two.
+Their declarations still took 113 s, or did not finish. In a traced run the repair queues were empty after 50 s, but the saturated nodes kept sealing segments whose third copies lagged, and a declaration waits for a count of 0.
 
 **Cost.** A query that has waited for that many writes runs again within the node's event, on cached blocks.
