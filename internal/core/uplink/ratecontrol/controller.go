@@ -7,6 +7,7 @@
 //	a queue, sender keeps up     the window follows the delivery rate, but carries a multiple of the media rate
 //	a queue, sender is behind    the window rises linearly and falls at a loss, so that TCP keeps a share
 //	heavy loss                   in addition, the rate is limited to the delivery rate for a while
+//	neither for a few seconds    the rate is at least that of a new connection
 package ratecontrol
 
 import "time"
@@ -16,6 +17,10 @@ const (
 	InitialBytesPerSecond      = 1_600_000
 	initialMediaBytesPerSecond = 750_000
 	minBytesPerSecond          = 8000
+	// rateTimeout exceeds a keyframe interval, so it does not pass on a link that the keyframes fill.
+	rateTimeout = 3 * time.Second
+	// maxKeyframeDuration of backlog shows that the rate no longer fits the media.
+	maxKeyframeDuration = 400 * time.Millisecond
 
 	packetBytes    = 1250
 	minWindowBytes = 4 * packetBytes
@@ -83,6 +88,11 @@ type Controller struct {
 	contendedUntil time.Duration
 	// growingSince is the last time at which the sender was idle or the link was full.
 	growingSince time.Duration
+	// queuedAt is the time of the last sample with a queue.
+	queuedAt time.Duration
+	// packetInterval is that of the delivered packets. peakBytesPerSecond is the highest delivery rate of the last round trips.
+	packetInterval     periodMinimum
+	peakBytesPerSecond float64
 
 	nextSendAt, sentAt time.Duration
 	// backlogSince is valid while hasBacklog is set.
@@ -101,7 +111,8 @@ type Controller struct {
 // New returns the Controller of a connection whose handshake took roundTrip.
 func New(now, roundTrip time.Duration) *Controller {
 	c := &Controller{bytesPerSecond: InitialBytesPerSecond, media: mediaMeter{bytesPerSecond: initialMediaBytesPerSecond, lastBytesPerSecond: initialMediaBytesPerSecond, periodStart: now, isDelivered: true}, growingSince: now}
-	c.sampler.resetRoundTrip(now, roundTrip)
+	c.sampler, c.queuedAt = sampler{ackedAt: now, route: newRoute(now, roundTrip)}, now
+	c.packetInterval = periodMinimum{now, time.Second, time.Second}
 	c.windowBytes = c.getPacedWindow()
 	return c
 }
@@ -127,10 +138,15 @@ func (c *Controller) RaiseRate(earlier Estimate) {
 }
 
 // GetRoundTrip returns the least round trip of the last seconds.
-func (c *Controller) GetRoundTrip() time.Duration { return c.sampler.getRecentRoundTrip() }
+func (c *Controller) GetRoundTrip() time.Duration { return c.sampler.recentRoundTrip }
 
 // GetWindowBytes returns the bytes in flight from which only probes are sent.
-func (c *Controller) GetWindowBytes() int { return int(c.windowBytes) }
+func (c *Controller) GetWindowBytes() int {
+	if c.sampler.probedAt != 0 {
+		return int(decreaseFactor * c.windowBytes)
+	}
+	return int(c.windowBytes)
+}
 
 // GetSendTime returns when to wake up for the next packet.
 func (c *Controller) GetSendTime(inFlightBytes int) time.Duration {
@@ -163,10 +179,6 @@ func (c *Controller) getIdleTime(now time.Duration) time.Duration {
 
 func (c *Controller) isBehind(now time.Duration) bool { return now-c.getIdleTime(now) >= behindDelay }
 
-func (c *Controller) hasStandingQueue() bool {
-	return c.sampler.getRecentRoundTrip()-c.sampler.baseRoundTrip >= maxEmptyQueueDelay
-}
-
 // IsReordering reports that the link reorders so much that the transport resends most packets needlessly.
 func (c *Controller) IsReordering() bool { return c.reorderedCount >= minReorderedSamples }
 
@@ -196,7 +208,7 @@ func (c *Controller) RecordSend(now time.Duration, number int64, byteCount int) 
 func (c *Controller) RecordLoss(number int64) {
 	c.sampler.recordLoss(number)
 	c.retransmissionCount++
-	isLinkFull := c.sentAt < c.rateLimitedUntil || c.isBehind(c.sentAt) || c.hasStandingQueue()
+	isLinkFull := c.sentAt < c.rateLimitedUntil || c.isBehind(c.sentAt) || c.sampler.hasStandingQueue()
 	c.shouldRepeat = c.retransmissionCount <= maxRepeatCount && !isLinkFull && c.reorderedCount == 0
 }
 
@@ -206,14 +218,31 @@ func (c *Controller) RecordSpuriousLoss() { c.sampler.current.spuriousCount++ }
 // RecordAck takes an acked packet, after the RecordLoss calls that result from the same ack.
 func (c *Controller) RecordAck(now time.Duration, number int64, byteCount int) {
 	c.media.addBytes(now, byteCount, c.getIdleTime(now))
-	completed, isComplete := c.sampler.recordAck(now, number, byteCount)
+	baseRoundTrip := c.sampler.baseRoundTrip
+	completed, isComplete := c.sampler.recordAck(now, number, byteCount, c.getIdleTime(now))
 	if isComplete {
 		c.applySample(now, completed)
+	}
+	if c.sampler.baseRoundTrip >= baseRoundTrip+maxJitter { // The rate was lowered for a queue that does not exist.
+		c.queuedAt, c.reducedAt, c.contendedUntil = 0, 0, 0
+	}
+	c.expireRate(now)
+}
+
+// expireRate returns to the rate of a new connection if the link has not been full for rateTimeout.
+// It keeps a rate that carries the media, because the higher one overflows the queue of a slow link.
+func (c *Controller) expireRate(now time.Duration) {
+	s := &c.sampler
+	isExpired := now-max(c.queuedAt, c.reducedAt, s.returnedAt) > rateTimeout && s.lastRoundTrip-s.baseRoundTrip < maxEmptyQueueDelay
+	if isExpired && c.bytesPerSecond < InitialBytesPerSecond && (s.wasIdle() || now-c.getIdleTime(now) > maxKeyframeDuration) {
+		c.bytesPerSecond = InitialBytesPerSecond
+		c.windowBytes = max(c.windowBytes, c.getPacedWindow())
 	}
 }
 
 func (c *Controller) applySample(now time.Duration, s sample) {
 	queueDelay := s.minRoundTrip - c.sampler.baseRoundTrip
+	c.peakBytesPerSecond = packetBytes / c.packetInterval.addValue(now, s.minRoundTrip, time.Duration(packetBytes/s.getDeliveryRate()*float64(time.Second))).Seconds()
 	isNewLoss := s.lostCount > 0 && s.firstSentAt >= c.reducedAt
 	if float64(s.spuriousCount) > overflowLossFraction*float64(s.ackedCount+s.lostCount) {
 		c.undoRateLimit(now)
@@ -235,6 +264,9 @@ func (c *Controller) applySample(now time.Duration, s sample) {
 	}
 	if now < c.rateLimitedUntil {
 		c.bytesPerSecond, c.growingSince = min(c.bytesPerSecond, c.rateLimit), now
+	}
+	if queueDelay >= maxEmptyQueueDelay {
+		c.queuedAt = now
 	}
 	c.bytesPerSecond, c.windowBytes = max(c.bytesPerSecond, minBytesPerSecond), max(c.windowBytes, minWindowBytes)
 }
@@ -281,8 +313,8 @@ func (c *Controller) growRate(now time.Duration, s sample, hasQueue bool) {
 // followDelivery keeps the sender's own queue short. The recent round trip includes the standing queue
 // of another flow, which would otherwise reduce the rate to nothing.
 func (c *Controller) followDelivery(now time.Duration, s sample) {
-	liveRate, recentRoundTrip := liveRateRatio*c.media.bytesPerSecond, c.sampler.getRecentRoundTrip()
-	if c.hasStandingQueue() {
+	liveRate, recentRoundTrip := liveRateRatio*c.media.bytesPerSecond, c.sampler.recentRoundTrip
+	if c.sampler.hasStandingQueue() {
 		liveRate = sharedRateRatio * c.media.bytesPerSecond
 	}
 	ownWindow := minGrowthFactor * s.getDeliveryRate() * (c.sampler.baseRoundTrip + windowMargin).Seconds()
@@ -292,8 +324,8 @@ func (c *Controller) followDelivery(now time.Duration, s sample) {
 
 // competeForQueue leaves a live sender enough to catch up, for as long as the link gives it that.
 func (c *Controller) competeForQueue(now time.Duration, s sample, isNewLoss bool) {
-	// The rate may have been the limit, and the window far above what was in flight.
-	c.windowBytes = min(c.windowBytes, maxGrowthFactor*s.getDeliveryRate()*s.minRoundTrip.Seconds())
+	// The rate may have been the limit, and the window far above what was in flight. One sample may span the pause after a decrease.
+	c.windowBytes = min(c.windowBytes, maxGrowthFactor*c.peakBytesPerSecond*s.minRoundTrip.Seconds())
 	if isNewLoss {
 		// A window that fills no queue takes nothing from another flow.
 		c.windowBytes = max(decreaseFactor*c.windowBytes, c.getCarriedRate(s)*(c.sampler.baseRoundTrip+maxEmptyQueueDelay/2).Seconds())
@@ -302,7 +334,7 @@ func (c *Controller) competeForQueue(now time.Duration, s sample, isNewLoss bool
 		c.windowBytes += increaseBytesPerRoundTrip * float64(s.ackedBytes) / c.windowBytes
 	}
 	if c.media.isDelivered {
-		c.windowBytes = max(c.windowBytes, liveRateRatio*c.media.bytesPerSecond*c.sampler.getRecentRoundTrip().Seconds())
+		c.windowBytes = max(c.windowBytes, liveRateRatio*c.media.bytesPerSecond*c.sampler.recentRoundTrip.Seconds())
 	}
 	c.bytesPerSecond, c.growingSince = minGrowthFactor*c.windowBytes/s.minRoundTrip.Seconds(), now
 }

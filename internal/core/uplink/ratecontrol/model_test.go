@@ -32,6 +32,8 @@ type modelLink struct {
 	// bulkStart is when a CUBIC upload starts, relative to the stream, if hasBulkUpload is set.
 	hasBulkUpload bool
 	bulkStart     time.Duration
+	// updateModel, if set, may change the link and the bitrate at each second of the stream.
+	updateModel func(m *model, elapsed time.Duration)
 }
 
 type modelPacket struct {
@@ -46,8 +48,9 @@ type model struct {
 	controller         *Controller
 	now                time.Duration
 
-	currentMegabits              float64
-	idleAt, fadeUntil, arrivalAt time.Duration
+	// At a mediaMegabits of 0 the sender has only heartbeats, like an unused path of a bond.
+	mediaMegabits, currentMegabits float64
+	idleAt, fadeUntil, arrivalAt   time.Duration
 
 	// A unit is the payload of one packet. frameEnds has the number of units up to each frame's end.
 	frameEnds            []int
@@ -71,7 +74,7 @@ type model struct {
 // runModel generates megabits per second for duration, with 20% of each 2 s in a keyframe.
 func runModel(seed uint64, megabits float64, duration time.Duration, link modelLink) *model {
 	const start = 10 * second
-	m := &model{modelLink: link, random: rand.New(rand.NewPCG(seed, 0)), rateRandom: rand.New(rand.NewPCG(seed, 1)), hasUnit: map[int]bool{}, currentMegabits: link.megabits, largestAcked: -1}
+	m := &model{modelLink: link, random: rand.New(rand.NewPCG(seed, 0)), rateRandom: rand.New(rand.NewPCG(seed, 1)), hasUnit: map[int]bool{}, mediaMegabits: megabits, currentMegabits: link.megabits, largestAcked: -1}
 	m.queueDelay, m.bulk.window, m.bulk.threshold = cmp.Or(link.queueDelay, 250*ms), 10, math.Inf(1)
 	m.outage = [2]time.Duration{start + link.outage[0], start + link.outage[1]}
 	for units := 0.0; m.now < start+duration; m.now += modelStep {
@@ -85,12 +88,18 @@ func runModel(seed uint64, megabits float64, duration time.Duration, link modelL
 			m.roundTripSample = m.roundTrip + max(0, m.idleAt-m.now) + modelPollInterval/2
 			m.controller = New(m.now, m.roundTripSample)
 		}
+		if m.updateModel != nil && m.now%second == 0 {
+			m.updateModel(m, m.now-start)
+		}
 		if m.now-start >= time.Duration(len(m.frameEnds))*modelFrameInterval {
 			share := 0.8 / 59
 			if len(m.frameEnds)%60 == 0 {
 				share = 0.2
 			}
-			units += share * megabits * 250_000 / modelPayloadBytes
+			if len(m.frameEnds)%60 == 0 && m.mediaMegabits == 0 {
+				units++
+			}
+			units += share * m.mediaMegabits * 250_000 / modelPayloadBytes
 			m.frameEnds = append(m.frameEnds, int(units))
 		}
 		m.updateLink()

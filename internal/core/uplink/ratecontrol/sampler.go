@@ -14,12 +14,10 @@ const (
 	// maxLossRunLength bounds the weight of consecutive losses. A full queue drops packets at
 	// intervals, and a radio fade drops all of them.
 	maxLossRunLength = 3
-	// The recent round trip is the least of the last one to two recentPeriods, and the base round
-	// trip that of one to two basePeriods.
-	recentPeriod = time.Second
-	basePeriod   = 2 * time.Minute
 	// rerouteDelay is the outage after which the route may have another length.
 	rerouteDelay = time.Second
+	// maxIdleDuration exceeds the interval between the chunks of a stream.
+	maxIdleDuration = time.Second
 )
 
 // sample is the feedback for consecutive packets.
@@ -51,17 +49,6 @@ type sentPacket struct {
 	sentAt time.Duration
 }
 
-// periodMinimum is the least value of the current and the previous period.
-type periodMinimum struct{ startedAt, current, previous time.Duration }
-
-func (m *periodMinimum) addValue(now, period, value time.Duration) time.Duration {
-	if now-m.startedAt >= period {
-		m.startedAt, m.previous, m.current = now, m.current, value
-	}
-	m.current = min(m.current, value)
-	return min(m.current, m.previous)
-}
-
 // sampler turns the feedback for packets into samples and round trips.
 type sampler struct {
 	// packets are those above the highest acked one, by number.
@@ -75,16 +62,11 @@ type sampler struct {
 	// pendingLostCount is counted by the next ack, unless that ends an outage.
 	pendingLostCount int
 
-	base, recent  periodMinimum
-	baseRoundTrip time.Duration
+	// returnedAt is the end of the last outage.
+	returnedAt    time.Duration
+	lastRoundTrip time.Duration
+	route
 }
-
-func (s *sampler) resetRoundTrip(now, roundTrip time.Duration) {
-	s.base = periodMinimum{now, roundTrip, roundTrip}
-	s.recent, s.baseRoundTrip, s.ackedAt = s.base, roundTrip, now
-}
-
-func (s *sampler) getRecentRoundTrip() time.Duration { return min(s.recent.current, s.recent.previous) }
 
 func (s *sampler) recordSend(now time.Duration, number int64) {
 	s.packets = append(s.packets, sentPacket{number, now})
@@ -101,43 +83,47 @@ func (s *sampler) recordLoss(number int64) {
 }
 
 // recordAck completes a sample only at the first packet of a later ack, so that it has whole batches.
-func (s *sampler) recordAck(now time.Duration, number int64, byteCount int) (completed sample, isComplete bool) {
+func (s *sampler) recordAck(now time.Duration, number int64, byteCount int, idleAt time.Duration) (completed sample, isComplete bool) {
 	index, isFound := slices.BinarySearchFunc(s.packets, number, func(p sentPacket, number int64) int { return cmp.Compare(p.number, number) })
 	if !isFound {
 		s.current.ackedCount, s.current.ackedBytes = s.current.ackedCount+1, s.current.ackedBytes+byteCount
 		return sample{}, false
 	}
 	sentAt := s.packets[index].sentAt
-	s.packets = s.packets[index+1:]
+	s.packets, s.lastRoundTrip = s.packets[index+1:], max(now-sentAt, time.Microsecond)
 	if now > s.ackedAt {
 		completed, isComplete = s.startBatch(now, sentAt)
 	}
 	if s.current.startedAt == 0 {
 		s.current = sample{startedAt: now, firstSentAt: sentAt}
 	}
-	roundTrip := max(now-sentAt, time.Microsecond)
-	s.baseRoundTrip = s.base.addValue(now, basePeriod, roundTrip)
-	s.recent.addValue(now, recentPeriod, roundTrip)
+	s.recordRoundTrip(now, s.lastRoundTrip, idleAt)
 	if current := &s.current; now == current.startedAt { // The first batch only starts the clock.
 		current.firstSentAt = sentAt
 	} else {
 		current.ackedCount, current.ackedBytes, current.lostCount = current.ackedCount+1, current.ackedBytes+byteCount, current.lostCount+s.pendingLostCount
-		current.endedAt, current.lastSentAt, current.minRoundTrip = now, sentAt, min(cmp.Or(current.minRoundTrip, roundTrip), roundTrip)
+		current.endedAt, current.lastSentAt, current.minRoundTrip = now, sentAt, min(cmp.Or(current.minRoundTrip, s.lastRoundTrip), s.lastRoundTrip)
 	}
 	s.pendingLostCount = 0
 	return completed, isComplete
 }
 
-// startBatch discards the sample at the end of an outage, which says nothing about the link's rate.
+// wasIdle reports that the last acked packet has followed an idle time.
+func (s *sampler) wasIdle() bool { return s.ackGap-s.lastRoundTrip > maxIdleDuration }
+
+// startBatch discards the sample at the end of an outage, which says nothing about the link's rate, and
+// after an idle time, in which the link may have changed.
 func (s *sampler) startBatch(now, sentAt time.Duration) (completed sample, isComplete bool) {
 	gap, previousGap := now-s.ackedAt, s.ackGap
 	s.ackedAt, s.ackGap = now, gap
 	switch {
 	case s.pendingLostCount > 0 && s.lossRunLength > maxLossRunLength && gap > max(minOutageDuration, 3*previousGap):
-		s.current = sample{}
+		s.current, s.returnedAt = sample{}, now
 		if gap > rerouteDelay {
-			s.resetRoundTrip(now, now-sentAt)
+			s.route = newRoute(now, now-sentAt)
 		}
+	case s.wasIdle():
+		s.current = sample{}
 	case s.current.isComplete():
 		completed, s.current = s.current, sample{startedAt: s.current.endedAt, firstSentAt: s.current.lastSentAt}
 		return completed, true
