@@ -22,6 +22,7 @@ const (
 	minFlowLifetime              = 30 * time.Second
 
 	// A path falls behind if its lag exceeds minTrialLag, and has grown over lagPeriod, a keyframe interval.
+	// It also does if it has blocked the input for half of that period.
 	minTrialLag = 1500 * time.Millisecond
 	lagPeriod   = 2 * time.Second
 	// A trial of TCP lasts for its slow start and one meterPeriod. TCP stays if it is minTCPGain times
@@ -61,10 +62,10 @@ type transportState struct {
 	// impairedAt is the last time at which QUIC saw a loss or a standing queue.
 	impairedAt time.Duration
 
-	// periodLag and periodAckedBytes are the values at periodStart. A change of transport clears isPeriodValid.
-	periodStart, periodLag time.Duration
-	periodAckedBytes       int64
-	isPeriodValid          bool
+	// periodLag, periodBlockedDuration and periodAckedBytes are the values at periodStart. A change of transport clears isPeriodValid.
+	periodStart, periodLag, periodBlockedDuration time.Duration
+	periodAckedBytes                              int64
+	isPeriodValid                                 bool
 	// trialEndsAt is 0 outside a trial, and never until its TCP connection opens.
 	trialEndsAt, lagBeforeTrial time.Duration
 	quicBitsPerSecond           float64
@@ -133,7 +134,7 @@ func (s *Scheduler) NeedsTCPProgress(now time.Duration, c *Connection) bool {
 		return false
 	}
 	isLate := s.catchUp.limitBacklogAge(s.getBacklogAge(now)) > 2*p.getBaseRoundTrip()+lateChunkMargin+p.hostDelay
-	return p.targetCount > p.burstCount || isLate && s.isInputFaster(now)
+	return p.targetCount > p.burstCount || isLate && (s.blockedInput.isBlocked || s.isInputFaster(now))
 }
 
 // isInputFaster reports that more has been added since the oldest pending chunk than the paths deliver in that time.
@@ -224,14 +225,16 @@ func (s *Scheduler) takeSwitch(now time.Duration, p *path) *Connection {
 // compareTransports tries TCP when QUIC falls behind, since a network may limit UDP alone. Only
 // falling behind on TCP leads back to QUIC, because each such test costs seconds of lag.
 func (s *Scheduler) compareTransports(now time.Duration, p *path) {
-	t, lag := &p.transport, s.catchUp.lag
+	t, lag, blockedDuration := &p.transport, s.catchUp.lag, s.blockedInput.totalDuration
+	isBlocked := blockedDuration-t.periodBlockedDuration > (now-t.periodStart)/2
 	if t.trialEndsAt != 0 && now >= t.trialEndsAt {
-		t.endTrial(now, lag < t.lagBeforeTrial/2 || float64(p.goodput.getBitsPerSecond(now)) > minTCPGain*t.quicBitsPerSecond)
+		t.endTrial(now, lag < t.lagBeforeTrial/2 && !isBlocked || float64(p.goodput.getBitsPerSecond(now)) > minTCPGain*t.quicBitsPerSecond)
 	}
 	if now-t.periodStart < lagPeriod {
 		return
 	}
-	isBehind := t.isPeriodValid && max(p.silentAt, s.throttledAt) < t.periodStart && lag > max(minTrialLag, t.periodLag+lagPeriod/20) && s.HasUnsentBytes()
+	isLagGrowing := lag > max(minTrialLag, t.periodLag+lagPeriod/20) && s.HasUnsentBytes()
+	isBehind := t.isPeriodValid && max(p.silentAt, s.throttledAt) < t.periodStart && (isLagGrowing || isBlocked)
 	switch {
 	case !isBehind || t.trialEndsAt != 0 || now < t.nextTrialAt:
 	case t.isQUIC:
@@ -240,7 +243,7 @@ func (s *Scheduler) compareTransports(now time.Duration, p *path) {
 	default:
 		t.isQUICSlow = false
 	}
-	t.periodStart, t.periodLag, t.periodAckedBytes, t.isPeriodValid = now, lag, t.ackedBytes, true
+	t.periodStart, t.periodLag, t.periodBlockedDuration, t.periodAckedBytes, t.isPeriodValid = now, lag, blockedDuration, t.ackedBytes, true
 }
 
 func (t *transportState) endTrial(now time.Duration, isTCPBetter bool) {

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ type transportLink struct {
 	queueDelay time.Duration
 	// flowLifetime, unless it is 0, is the age at which a QUIC connection is blocked.
 	flowLifetime time.Duration
+	// maxBacklogChunks, unless it is 0, blocks the input while the node lacks that many chunks.
+	maxBacklogChunks int
 }
 
 // transportModel sends 750 KB/s over connections that deliver at their transport's rate, without delay.
@@ -54,13 +57,22 @@ func (m *transportModel) getLag() time.Duration {
 	return m.now - time.Duration(m.assembler.GetNextOffset()/transportChunkBytes)*chunkInterval
 }
 
+func (m *transportModel) isInputBlocked() bool {
+	return m.link.maxBacklogChunks > 0 && len(m.chunks) >= m.link.maxBacklogChunks
+}
+
 func (m *transportModel) runFor(t *testing.T, duration time.Duration) {
 	for end := m.now + duration; m.now < end; m.now += busyPollInterval {
-		for ; time.Duration(m.addedCount)*chunkInterval <= m.now && m.HasCapacity(m.written); m.addedCount++ {
+		for ; time.Duration(m.addedCount)*chunkInterval <= m.now && m.HasCapacity(m.written) && !m.isInputBlocked(); m.addedCount++ {
 			m.AddChunk(m.now, protocol.NewChunk(m.written, make([]byte, transportChunkBytes)))
 			m.written += transportChunkBytes
 		}
-		m.SetLag(m.now, max(0, m.getLag()))
+		lag := max(0, m.getLag())
+		if m.link.maxBacklogChunks > 0 { // The publisher does not know for how long the encoder has held a chunk.
+			lag = m.getBacklogAge(m.now)
+		}
+		m.SetLag(m.now, lag)
+		m.SetInputBlocked(m.now, m.isInputBlocked())
 		dials, _ := m.Update(m.now)
 		for _, c := range dials {
 			rate, dialCount := m.link.tcpRate, &m.tcpDialCount
@@ -150,11 +162,14 @@ func TestPathEndsOnTheTransportThatDelivers(t *testing.T) {
 		"UDP is limited":         {link: transportLink{quicRate: slowRate, tcpRate: fastRate}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 1},
 		"UDP is reordered":       {link: transportLink{quicRate: fastRate, tcpRate: fastRate, isReordering: true}, prefersQUIC: true, keepsUp: true, maxQUICDialCount: 1},
 	} {
-		m := newTransportModel(test.link, &TransportHistory{AllowsQUIC: true, PrefersQUIC: test.prefersQUIC})
-		m.runFor(t, 60*second)
-		assert.Equal(t, test.expectsQUIC, m.GetPathStatus(m.now, 0).IsQUIC, name)
-		assert.Equal(t, test.keepsUp, m.getLag() < second, name)
-		assert.LessOrEqual(t, m.quicDialCount, test.maxQUICDialCount, name)
+		for _, test.link.maxBacklogChunks = range []int{0, 2, 4, 12} {
+			name := fmt.Sprintf("%s, max_backlog_chunks=%d", name, test.link.maxBacklogChunks)
+			m := newTransportModel(test.link, &TransportHistory{AllowsQUIC: true, PrefersQUIC: test.prefersQUIC})
+			m.runFor(t, 60*second)
+			assert.Equal(t, test.expectsQUIC, m.GetPathStatus(m.now, 0).IsQUIC, name)
+			assert.Equal(t, test.keepsUp, m.getLag() < second, name)
+			assert.LessOrEqual(t, m.quicDialCount, test.maxQUICDialCount, name)
+		}
 	}
 }
 
