@@ -22,7 +22,9 @@ var errAttemptClosed = protocol.Errorf(protocol.CodeLeaseLost, "the attempt name
 type attempt struct {
 	connection *publish.Connection
 	workers    sync.WaitGroup
-	// statusMutex orders the statuses that each socket is told. It is taken before mutex.
+	// reporters run attemptConnection.reportStatuses. The last status waits for them.
+	reporters sync.WaitGroup
+	// statusMutex keeps a status from reaching a socket before frameSender.attach. It is taken before mutex.
 	statusMutex sync.Mutex
 
 	mutex       sync.Mutex
@@ -52,6 +54,10 @@ type attemptConnection struct {
 	readingBytes int
 	// isReadingNext is set on at most one connection, whose chunk must not wait for later ones.
 	isReadingNext bool
+	// isStatusDue is set until sender gets the attempt's status, and isReceiptDue until it gets the request for a Receipt.
+	isStatusDue, isReceiptDue bool
+	// isReporting is set while reportStatuses runs.
+	isReporting bool
 }
 
 func newAttempt(connection *publish.Connection, ackedOffset protocol.Offset) *attempt {
@@ -63,40 +69,37 @@ func newAttempt(connection *publish.Connection, ackedOffset protocol.Offset) *at
 // addConnection makes sender report the attempt. At the limit it closes the socket that has been idle
 // longest, which is probably one that an outage has left behind.
 func (a *attempt) addConnection(number uint32, sender *frameSender) (*attemptConnection, error) {
+	a.sendReceipts() // The encoder would otherwise give up the earlier sockets whose heartbeats are merely late.
 	a.statusMutex.Lock()
 	defer a.statusMutex.Unlock()
 	added := &attemptConnection{attempt: a, sender: sender, progress: protocol.ConnectionProgress{Connection: number}, activeAt: time.Now()}
-	status, earlierConnections, err := a.insertConnection(added)
+	status, err := a.insertConnection(added)
 	if err != nil {
 		return nil, err
-	}
-	for _, earlier := range earlierConnections { // The encoder would otherwise give up those whose heartbeats are merely late.
-		earlier.sender.sendReceipt()
 	}
 	sender.attach(added, number != 0, status)
 	return added, nil
 }
 
-func (a *attempt) insertConnection(added *attemptConnection) (_ publish.Status, earlier []*attemptConnection, _ error) {
+func (a *attempt) insertConnection(added *attemptConnection) (publish.Status, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.status.IsClosed {
-		return a.status, nil, errAttemptClosed
+		return a.status, errAttemptClosed
 	}
 	if slices.ContainsFunc(a.connections, func(c *attemptConnection) bool { return c.progress.Connection == added.progress.Connection }) {
-		return a.status, nil, protocol.Errorf(protocol.CodeBadRequest, "the attempt already has connection=%d", added.progress.Connection)
+		return a.status, protocol.Errorf(protocol.CodeBadRequest, "the attempt already has connection=%d", added.progress.Connection)
 	}
 	if len(a.connections) == protocol.MaxAttemptConnections {
 		a.removeConnection(slices.MinFunc(a.connections, func(x, y *attemptConnection) int { return x.activeAt.Compare(y.activeAt) }))
 	}
-	earlier = a.connections
-	a.connections, a.hasJoins = append(slices.Clip(a.connections), added), added.progress.Connection != 0
-	return a.status, earlier, nil
+	a.connections, a.hasJoins = append(a.connections, added), added.progress.Connection != 0
+	return a.status, nil
 }
 
-// removeConnection requires the mutex. It copies connections, which sendStatus reads without it.
+// removeConnection requires the mutex.
 func (a *attempt) removeConnection(removed *attemptConnection) {
-	a.connections = slices.DeleteFunc(slices.Clone(a.connections), func(c *attemptConnection) bool { return c == removed })
+	a.connections = slices.DeleteFunc(a.connections, func(c *attemptConnection) bool { return c == removed })
 	if a.latest == removed {
 		a.latest = nil
 	}
@@ -119,25 +122,6 @@ func (c *attemptConnection) leave() (hasLeft bool) {
 	}
 	a.removeConnection(c)
 	return true
-}
-
-// sendStatus reports to every socket, because any of them may be the only one that works. A commit
-// goes at once only to the socket that was last used.
-func (a *attempt) sendStatus(status publish.Status) {
-	a.statusMutex.Lock()
-	defer a.statusMutex.Unlock()
-	a.mutex.Lock()
-	a.status = status
-	a.assembler.SkipTo(status.ResumeOffset)
-	if status.IsClosed {
-		a.assembler.Close()
-	}
-	a.startAppending()
-	connections, latest := a.connections, a.latest
-	a.mutex.Unlock()
-	for _, c := range connections {
-		c.sender.sendStatus(status, c == latest || latest == nil)
-	}
 }
 
 func (a *attempt) fillReceipt(receipt *protocol.Receipt) {

@@ -31,17 +31,30 @@ func TestAttemptIsListedWhileTheLoopIsBusy(t *testing.T) {
 
 // An encoder that hears only its new connection closes the first, and before Resume that discards the takeover.
 func TestJoinIsAnsweredOnEarlierConnectionsFirst(t *testing.T) {
-	first, joined := make(chan protocol.Frame, 1), make(chan protocol.Frame)
-	a := newAttempt(nil, 0)
-	_, err := a.addConnection(0, &frameSender{socket: channelSocket{frames: first}})
-	require.NoError(t, err)
-	go func() {
-		_, _ = a.addConnection(1, &frameSender{socket: channelSocket{frames: joined}})
-		close(joined)
-	}()
-	<-joined
-	require.Len(t, first, 1)
-	require.IsType(t, &protocol.Receipt{}, <-first)
-	for range joined {
-	}
+	synctest.Test(t, func(t *testing.T) {
+		first, joined := make(chan protocol.Frame, 1), make(chan protocol.Frame)
+		a := newAttempt(nil, 0)
+		_, err := a.addConnection(0, &frameSender{socket: channelSocket{frames: first}})
+		require.NoError(t, err)
+		go func() {
+			_, _ = a.addConnection(1, &frameSender{socket: channelSocket{frames: joined}})
+			close(joined)
+		}()
+		<-joined
+		require.Len(t, first, 1)
+		require.IsType(t, &protocol.Receipt{}, <-first)
+		for range joined {
+		}
+	})
+}
+
+// channelSocket blocks in a write while frames is full.
+type channelSocket struct {
+	frameSocket
+	frames chan protocol.Frame
+}
+
+func (s channelSocket) writeFrame(_ *[]byte, frame protocol.Frame) error {
+	s.frames <- frame
+	return nil
 }

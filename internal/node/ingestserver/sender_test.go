@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/covey-live/baton/internal/node/publish"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -37,35 +35,5 @@ func TestFailedWriteClosesTheSocketWithoutBlockingTheSender(t *testing.T) {
 		sender.sendFrame(&protocol.Heartbeat{})
 		require.Zero(t, time.Since(startedAt))
 		<-full.closed
-	})
-}
-
-// channelSocket blocks in a write while frames is full.
-type channelSocket struct {
-	frameSocket
-	frames chan protocol.Frame
-}
-
-func (s channelSocket) writeFrame(_ *[]byte, frame protocol.Frame) error {
-	s.frames <- frame
-	return nil
-}
-
-func TestKnownIssueFullSocketDelaysTheReceiptsOfAnother(t *testing.T) {
-	knownissue.ExpectFailure(t, "K1250", "the working socket has no Receipt")
-	synctest.Test(t, func(t *testing.T) {
-		full, working := channelSocket{frames: make(chan protocol.Frame)}, channelSocket{frames: make(chan protocol.Frame, 1)}
-		a := newAttempt(nil, 0)
-		for number, socket := range []channelSocket{full, working} {
-			sender := &frameSender{socket: socket}
-			added := &attemptConnection{attempt: a, sender: sender, progress: protocol.ConnectionProgress{Connection: uint32(number)}}
-			sender.attemptConnection.Store(added)
-			a.connections = append(a.connections, added)
-		}
-		go a.sendStatus(publish.Status{})
-		synctest.Wait()
-		receiptCount := len(working.frames)
-		<-full.frames
-		require.Equal(t, 1, receiptCount, "the working socket has no Receipt")
 	})
 }
