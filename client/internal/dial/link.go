@@ -76,8 +76,7 @@ func (l *Link) StartTLS(ctx context.Context) error {
 	secured := tls.Client(&l.records, config)
 	l.conn = secured
 	l.reader.Reset(secured)
-	defer time.AfterFunc(l.getHandshakeTimeout(), l.dialer.paths[l.PathIndex].recordStall).Stop()
-	return secured.HandshakeContext(ctx)
+	return l.monitorHandshake(ctx, secured.HandshakeContext)
 }
 
 // FormatURL returns the URL of path on the node.

@@ -7,16 +7,11 @@ import (
 	"net"
 	"net/netip"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
 
 const (
-	// smallSegmentBytes fits the least MTU of IPv6, 1,280 bytes.
-	smallSegmentBytes = 1220
-	// smallSegmentDuration is how long the new connections of a path have small segments.
-	smallSegmentDuration = 10 * time.Minute
 	// systemLookupHeadStart precedes a dial with the answer that an interface gets by itself.
 	systemLookupHeadStart = 200 * time.Millisecond
 )
@@ -34,7 +29,7 @@ type Interface struct {
 // networkPath is one Interface. It is safe for concurrent use.
 type networkPath struct {
 	Interface
-	smallSegmentsUntil atomic.Pointer[time.Time]
+	segmentLimit segmentLimit
 }
 
 // isBound reports whether the path opens its own sockets on the device Name.
@@ -90,18 +85,12 @@ func (p *networkPath) configureSocket(network, _ string, socket syscall.RawConn)
 		}
 	}
 	controlError := socket.Control(func(descriptor uintptr) {
-		if until := p.smallSegmentsUntil.Load(); until != nil && time.Now().Before(*until) && strings.HasPrefix(network, "tcp") {
-			limitSegmentSize(descriptor, smallSegmentBytes)
+		if segmentBytes := p.segmentLimit.getMaxBytes(); segmentBytes > 0 && strings.HasPrefix(network, "tcp") {
+			limitSegmentSize(descriptor, segmentBytes)
 		}
 		if device != nil {
 			err = bindToDevice(descriptor, device, strings.HasSuffix(network, "6"))
 		}
 	})
 	return errors.Join(controlError, err)
-}
-
-// recordStall follows a TLS handshake without an answer. That has a connection's first large packets,
-// which some carriers discard without an ICMP error.
-func (p *networkPath) recordStall() {
-	p.smallSegmentsUntil.Store(new(time.Now().Add(smallSegmentDuration)))
 }
