@@ -20,5 +20,20 @@ win.
 `TestLivePublisherWaitsForATrustedCertificate`.
 
 **Cost:** A slow node gets up to one TLS handshake per path from a bond. A handshake of over 1 s also makes segments
-small where no packet was lost, which is 19% more packets. An MTU below 1,280 is not handled. A wrong `--ca-file` no
+small where no packet was lost, which is 19% more packets. A wrong `--ca-file` no
 longer ends a publisher of a pipe.
+
+## An MTU below 1,280
+
+A handshake that stalls with small segments, and is retransmitted twice, selects segments of 536 bytes. A slow node's kernel acks the handshake, so it
+causes no such step, and a later success with larger segments undoes it. `TestOnlyLostSmallSegmentsSelectTheLeastSize` shows both causes.
+
+| An only link that discards packets above 576, 1,000 or 1,100 bytes | Delay of the first frame |
+|---|---|
+| Before | No frame in 20 s |
+| With the step | 23.0 to 23.8 s |
+| If the two failed rounds also do not count as an overload of the nodes | 10.6 to 10.7 s |
+
+**Cost:** Such a path has 2.7 times the packets. A connection that opens over 10 minutes after the last stall repeats both steps.
+
+**Still open:** a path that discards such packets only from the node to the client. Nothing is retransmitted by the client then, as with a paused node.
