@@ -113,6 +113,15 @@ func TestEveryOutputHasThePicturesAndTonesOfItsSource(t *testing.T) {
 			t.Parallel()
 			stream := mediatest.GenerateDistortedStream(t, seed)
 			t.Log(stream.Distortions)
+			t.Run("live.m3u8", func(t *testing.T) {
+				nextIndex := 0
+				for _, file := range recordLiveTimelines(t, stream.Chunks, seed) {
+					startIndex, endIndex := stream.RequireContent(t, mediatest.DecodeFragments(t, file))
+					require.Equal(t, nextIndex, startIndex, "the first picture of a timeline")
+					nextIndex = endIndex
+				}
+				require.Equal(t, stream.CountPictures(), nextIndex, "the count of pictures")
+			})
 			for name, encodeOutput := range outputs {
 				for _, chunkIndex := range []int{0, drawKeyframeIndex(stream.Chunks, seed)} {
 					t.Run(fmt.Sprint(name, " from chunk ", chunkIndex), func(t *testing.T) {

@@ -13,6 +13,11 @@ demultiplexer took the end of the range for the end of the picture. A live strea
 | Hold a picture in the publisher until it is whole | Adds a frame of delay, and leaves stored streams and other clients as they are |
 | **Read the next chunk, only for such a picture** | Exact, at the cost of one more read. At the end of a live stream the picture is omitted. |
 
-A picture that its publisher never finished looks like a whole one without stuffing. It stays if the stream or the session ends there and the range does too.
+A picture that its publisher never finished looks like a whole one without stuffing, and at first it stayed if the stream ended there. Now every output
+omits the last picture of a session unless something shows its end: stuffing, the PES length, or a later PES packet of another track from a muxer that
+does not interleave them. Baton's own muxers in Go and TypeScript lengthen the PES header by one byte where a picture would fill its last packet.
 
-**Tests.** `TestPictureThatContinuesAfterTheRangeIsOmitted`, `e2e.TestMP4OmitsAPictureThatItsRangeCuts`.
+**Cost.** From another muxer, 1 in 184 sessions whose last packet is video loses its last picture. No byte distinguishes it from a truncated one.
+
+**Tests.** `TestPictureThatContinuesAfterTheRangeIsOmitted`, `TestFileOmitsAPictureThatItsPublisherNeverFinished`, `TestLastPictureOfASessionIsKeptIfAudioShowsItsEnd`,
+`TestPictureOfAnySizeShowsItsEnd`, `e2e.TestMP4OmitsAPictureThatItsRangeCuts`. The promise check no longer accepts a truncated picture in a file.

@@ -10,7 +10,7 @@ const (
 	// gridWindowTicks is the interval over which an AudioGrid averages the jitter of timestamps.
 	gridWindowTicks = 3 * mpegts.ClockRate / 2
 	// A frame that is minGridGapFlicks from the end of the previous one, or maxGridErrorFlicks from its position, is corrected at once.
-	minGridGapFlicks, maxGridErrorFlicks = flicksPerSecond * 45 / 1000, flicksPerSecond / 10
+	minGridGapFlicks, maxGridErrorFlicks = flicksPerSecond * 45 / 1000, flicksPerSecond * 70 / 1000
 	// gridBiasFlicks keeps the middle between two positions away from timestamps that are whole milliseconds.
 	gridBiasFlicks = flicksPerSecond / 6000
 	// MaxGridSilenceTicks is the longest gap that an AudioGrid fills.

@@ -100,8 +100,9 @@ func (d *Demuxer) endSession() {
 	}
 	d.releaseAllFrames()
 	for index := range d.tracks {
-		d.tracks[index].discardInput()
-		d.tracks[index].times = trackTimes{}
+		t := &d.tracks[index]
+		t.discardInput()
+		t.times, t.splitsFrames, t.isInterleaved = trackTimes{}, false, false
 	}
 	d.clock, d.hasClockStarted = mpegts.Clock{}, false
 }

@@ -157,7 +157,7 @@ func (w *window) followStream(ctx context.Context) error {
 		chunks, readErr := source.ReadChunks(ctx)
 		err = w.addChunks(ctx, &demuxer, addFrame, chunks...)
 		if err == nil && errors.Is(readErr, io.EOF) {
-			err = demuxer.Flush(addFrame)
+			err = demuxer.FinishStream(addFrame)
 		}
 		if err != nil || readErr != nil {
 			return cmp.Or(err, readErr)

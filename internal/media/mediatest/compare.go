@@ -1,6 +1,7 @@
 package mediatest
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	mp4ff "github.com/Eyevinn/mp4ff/mp4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
@@ -88,6 +90,32 @@ func DecodeContent(t testing.TB, data []byte, hasLongGaps bool) (content Decoded
 		samples = samples[byteCount:]
 	}
 	return content
+}
+
+// DecodeFragments is DecodeContent for an initialization segment and its fragments. It omits the pictures that fill a pause.
+func DecodeFragments(t testing.TB, data []byte) DecodedContent {
+	t.Helper()
+	file, err := mp4ff.DecodeFile(bytes.NewReader(data))
+	require.NoError(t, err)
+	// Unlike a browser, ffmpeg delays all pictures by the most negative composition offset.
+	var minOffset int32
+	for _, segment := range file.Segments {
+		for _, fragment := range segment.Fragments {
+			for _, track := range fragment.Moof.Trafs {
+				for _, sample := range track.Trun.Samples {
+					minOffset = min(minOffset, sample.CompositionTimeOffset)
+				}
+			}
+		}
+	}
+	content, isSeen := DecodeContent(t, data, false), map[string]bool{}
+	pictures := content.pictures[:0]
+	for _, picture := range content.pictures {
+		if !isSeen[picture.hash] {
+			isSeen[picture.hash], pictures = true, append(pictures, decodedPicture{picture.hash, picture.ticks + int64(minOffset)})
+		}
+	}
+	return DecodedContent{pictures, content.toneTicks}
 }
 
 // RequireContent checks that content has consecutive pictures of the stream with their times, and the tones between them. It returns the range of those pictures.

@@ -265,6 +265,10 @@ func (s *distortedSession) splitVideoRandomly() []mpegts.Payload {
 			previous.Data, current.Data = slices.Concat(previous.Data, current.Data), nil
 			continue
 		}
+		if s.pictures[index].DecodeTicks-s.pictures[index-1].DecodeTicks > groupPictureCount*pictureTicks { // No live output can wait for the end of a picture during a pause.
+			previousIndex = index
+			continue
+		}
 		// The first 6 bytes of a picture are its delimiter.
 		end := len(previous.Data) - 1 - s.random.IntN(len(s.pictures[index-1].Data)-6)
 		previous.Data, current.Data, previousIndex = previous.Data[:end], slices.Concat(previous.Data[end:], current.Data), index
