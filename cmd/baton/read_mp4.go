@@ -27,7 +27,7 @@ func copyMP4(ctx context.Context, output, diagnostics io.Writer, config client.C
 				return
 			}
 		}
-	}, func(offset protocol.Offset) mp4.Chunks { return listRange(offset, offset+1) }, isThumbnail, func(int) error { return context.Cause(ctx) })
+	}, func(offset protocol.Offset) mp4.Chunks { return listRange(offset, offset+1) }, nil, isThumbnail, func(int) error { return context.Cause(ctx) })
 	if err == nil {
 		defer file.Close()
 		if tracks := file.Omitted.String(); tracks != "" {

@@ -51,7 +51,7 @@ func convertToMP4(t *testing.T, chunks []protocol.Chunk) []byte {
 		}
 	}
 	readNoChunk := func(protocol.Offset) mp4.Chunks { return func(func(protocol.Chunk, error) bool) {} }
-	file, err := mp4.ScanFile(listChunks, readNoChunk, false, func(int) error { return nil })
+	file, err := mp4.ScanFile(listChunks, readNoChunk, nil, false, func(int) error { return nil })
 	require.NoError(t, err)
 	defer file.Close()
 	var output bytes.Buffer

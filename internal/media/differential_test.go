@@ -86,7 +86,7 @@ func yieldChunks(chunks []protocol.Chunk) mp4.Chunks {
 }
 
 func encodeMP4(t *testing.T, chunks []protocol.Chunk) []byte {
-	file, err := mp4.ScanFile(yieldChunks(chunks), func(protocol.Offset) mp4.Chunks { return yieldChunks(nil) }, false, func(int) error { return nil })
+	file, err := mp4.ScanFile(yieldChunks(chunks), func(protocol.Offset) mp4.Chunks { return yieldChunks(nil) }, nil, false, func(int) error { return nil })
 	require.NoError(t, err)
 	defer file.Close()
 	var output bytes.Buffer

@@ -122,7 +122,7 @@ func chunkOddStream(t *testing.T, chunks []protocol.Chunk, newChunker func(func(
 func writeMP4(t *testing.T, chunks []protocol.Chunk, isThumbnail bool, charge mp4.ChargeFunc) error {
 	log := &chunkLog{chunks: chunks}
 	readRange := func(from protocol.Offset) mp4.Chunks { return log.ReadRange(t.Context(), "", from, read.NoEnd) }
-	file, err := mp4.ScanFile(readRange(0), readRange, isThumbnail, charge)
+	file, err := mp4.ScanFile(readRange(0), readRange, nil, isThumbnail, charge)
 	if err != nil {
 		return err
 	}
@@ -164,7 +164,7 @@ func (startIndex) ListRecentSegments(context.Context, string, time.Duration, fun
 	return hls.RecentSegments{Segments: []hls.RecentSegment{{}}}, nil
 }
 
-func (startIndex) FindEarlierSets(context.Context, string, protocol.Offset) (mpegts.ParameterSets, error) {
+func (startIndex) FindEarlierSets(context.Context, string, mpegts.Codec, protocol.Offset) (mpegts.ParameterSets, error) {
 	return nil, nil
 }
 

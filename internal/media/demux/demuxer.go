@@ -38,12 +38,15 @@ var errTooManyMarks = protocol.Errorf(protocol.CodeBadRequest, "the stream has m
 // VisitFunc takes one frame. Its error stops the Demuxer.
 type VisitFunc func(Frame) error
 
+// FindSetsFunc returns the parameter sets for the keyframe of the flagged chunk at offset, if they are retained. Its error stops the Demuxer.
+type FindSetsFunc func(codec mpegts.Codec, offset protocol.Offset) (mpegts.ParameterSets, error)
+
 // Demuxer takes consecutive chunks. After an error, every call returns that error. The zero value is ready for use.
 type Demuxer struct {
 	// WaitsForNextPicture is for a file. A picture then never ends with its chunk, which a muxer may do only at times.
 	WaitsForNextPicture bool
-	// EarlierSets are the parameter sets that precede the first chunk, or nil. The Demuxer modifies them.
-	EarlierSets mpegts.ParameterSets
+	// FindSets, if not nil, is called at most once per video track, for a keyframe whose parameter sets precede the input.
+	FindSets FindSetsFunc
 
 	// visit is that of the current call.
 	visit     VisitFunc
@@ -69,7 +72,9 @@ type Demuxer struct {
 
 	// markCount counts the flagged chunks. marks are the last of them, which no frame has yet.
 	markCount int
-	marks     []protocol.ChunkHeader
+	// markOffset is that of the last flagged chunk.
+	markOffset protocol.Offset
+	marks      []protocol.ChunkHeader
 	// queue holds queuedBytes.
 	queue       []queuedFrame
 	queuedBytes int
@@ -154,7 +159,7 @@ func (d *Demuxer) scanChunk(chunk protocol.Chunk) {
 		d.endSession()
 	}
 	if chunk.Flags != 0 {
-		d.markCount, d.marks = d.markCount+1, append(d.marks, chunk.ChunkHeader)
+		d.markCount, d.markOffset, d.marks = d.markCount+1, chunk.Offset, append(d.marks, chunk.ChunkHeader)
 	}
 	d.chunkTicks, d.receiptTime = int64(chunk.Timestamp/time.Millisecond)*(mpegts.ClockRate/1000), chunk.Time
 	d.framer.Scan(chunk.Payload, d.scanSpan)
@@ -210,9 +215,6 @@ func (d *Demuxer) scanTables(packet mpegts.Packet) {
 			d.completePES(t)
 			d.releaseAllFrames()
 			*t = track{index: index, entry: entry}
-			if index == VideoTrack && d.entries == nil {
-				t.updateSets(d.EarlierSets)
-			}
 		}
 	}
 	d.entries = entries

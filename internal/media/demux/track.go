@@ -31,6 +31,8 @@ type track struct {
 	// setBytes is the memory of sets. isFormatStale is set if they have changed since format.
 	setBytes      int
 	isFormatStale bool
+	// hasSearchedSets is set once Demuxer.FindSets was called.
+	hasSearchedSets bool
 	// splitsFrames is set once a picture has continued after the end of a PES packet. Such an end then shows nothing.
 	splitsFrames bool
 	// isInterleaved is set once a PES packet has continued after the start of another track's.

@@ -2,6 +2,7 @@ package demux
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
@@ -28,7 +29,7 @@ func (d *Demuxer) parseVideo(t *track, frame Frame, data []byte, isRandomAccess 
 	codec := t.entry.Codec
 	frame.Data = data
 	if codec.HasNALUnits() {
-		hasSlice, err := t.inspectUnits(&frame, isRandomAccess, &d.setCopies)
+		hasSlice, err := d.inspectUnits(t, &frame, isRandomAccess)
 		if err != nil || !hasSlice {
 			return err
 		}
@@ -47,8 +48,8 @@ func (d *Demuxer) parseVideo(t *track, frame Frame, data []byte, isRandomAccess 
 }
 
 // inspectUnits finds the same keyframes as mpegts.FrameScanner, and adds the parameter sets that one lacks.
-func (t *track) inspectUnits(frame *Frame, isRandomAccess bool, setCopies *mpegts.SetCopyLimiter) (hasSlice bool, err error) {
-	codec := t.entry.Codec
+func (d *Demuxer) inspectUnits(t *track, frame *Frame, isRandomAccess bool) (hasSlice bool, err error) {
+	codec, setCopies := t.entry.Codec, &d.setCopies
 	frame.Units = splitUnits(codec, frame.Data)
 	if len(frame.Units) > maxFrameUnits {
 		return false, errTooManyUnits
@@ -67,6 +68,12 @@ func (t *track) inspectUnits(frame *Frame, isRandomAccess bool, setCopies *mpegt
 	}
 	t.updateSets(sets)
 	frame.IsKeyframe = frame.IsKeyframe || (isIntra && hasSPS) || (isRandomAccess && (isIntra || hasSPS))
+	if frame.IsKeyframe && !t.sets.IsComplete(codec) {
+		err = d.adoptEarlierSets(t)
+		if err != nil {
+			return false, err
+		}
+	}
 	frame.IsKeyframe = frame.IsKeyframe && t.sets.IsComplete(codec)
 	if t.isFormatStale && (frame.IsKeyframe || sets.IsComplete(codec)) {
 		err = t.updateFormat(setCopies)
@@ -85,6 +92,16 @@ func (t *track) inspectUnits(frame *Frame, isRandomAccess bool, setCopies *mpegt
 		frame.Data, frame.Units = data, splitUnits(codec, data)
 	}
 	return hasSlice, nil
+}
+
+func (d *Demuxer) adoptEarlierSets(t *track) error {
+	if d.FindSets == nil || d.markCount == 0 || t.hasSearchedSets {
+		return nil
+	}
+	t.hasSearchedSets = true
+	sets, err := d.FindSets(t.entry.Codec, d.markOffset)
+	t.updateSets(maps.Clone(sets.Merge(t.sets)))
+	return err
 }
 
 // splitUnits returns the NAL units of an Annex B byte stream, except delimiters. It stops at twice

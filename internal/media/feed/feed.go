@@ -51,6 +51,9 @@ type entry struct {
 
 // Feed holds the recent frames of one broadcast. It is safe for concurrent use.
 type Feed struct {
+	// findSets may be nil.
+	findSets demux.FindSetsFunc
+
 	mutex sync.Mutex
 	// entries starts with frame number firstNumber.
 	entries       []*entry

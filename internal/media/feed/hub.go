@@ -12,6 +12,9 @@ type OpenFunc func(ctx context.Context, stream string) (Source, error)
 
 // Hub runs one Feed for each stream that has a subscriber. It is safe for concurrent use.
 type Hub struct {
+	// Index may be nil. It must be set before the first subscription.
+	Index SetIndex
+
 	open    OpenFunc
 	budget  *Budget
 	runners sync.WaitGroup
@@ -94,6 +97,7 @@ func (h *Hub) runFeed(ctx context.Context, stream string, shared *sharedFeed) {
 	shared.openErr = err
 	close(shared.opened)
 	if err == nil {
+		shared.findSets = BindSetIndex(ctx, h.Index, stream, account)
 		err = shared.Run(ctx, source, account)
 	}
 	h.mutex.Lock()

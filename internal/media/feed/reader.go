@@ -28,7 +28,7 @@ type sourceReader struct {
 func (f *Feed) Run(ctx context.Context, source Source, account *Account) (err error) {
 	defer source.Close()
 	defer func() { f.setResult(err) }()
-	reader := sourceReader{feed: f, account: account}
+	reader := sourceReader{feed: f, account: account, demuxer: demux.Demuxer{FindSets: f.findSets}}
 	for err == nil {
 		err = reader.readBatch(ctx, source)
 	}

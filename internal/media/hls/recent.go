@@ -2,7 +2,6 @@ package hls
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/covey-live/baton/internal/media/mpegts"
@@ -70,6 +69,13 @@ func (s *playlistSource) listRecentSegments() (segments []RecentSegment, duratio
 	return segments, duration
 }
 
+// FindEarlierSets returns the parameter sets that index.m3u8 adds to the keyframe of the segment at offset. The caller must not modify them.
+func (s *Service) FindEarlierSets(ctx context.Context, stream string, codec mpegts.Codec, offset protocol.Offset) (mpegts.ParameterSets, error) {
+	l := s.newLookup(ctx, byteRange{stream, offset, offset})
+	sets := l.findParameterSets(offset, codec)
+	return sets, l.err
+}
+
 // FindEarlierAudio returns the range of an earlier segment with the audio track that the segment at offset lacks.
 // The range is empty if that segment has audio or declares none, or if its timeline does not start with audio
 // or that start is unavailable.
@@ -87,19 +93,4 @@ func (s *Service) FindEarlierAudio(ctx context.Context, stream string, offset pr
 		return 0, 0, nil
 	}
 	return min(start, end), end, l.err
-}
-
-// FindEarlierSets returns a copy of the parameter sets that the first keyframe of the segment at offset lacks.
-// It returns none if that keyframe needs none, or if they are trimmed or unavailable.
-func (s *Service) FindEarlierSets(ctx context.Context, stream string, offset protocol.Offset) (mpegts.ParameterSets, error) {
-	l := s.newLookup(ctx, byteRange{stream, offset, offset})
-	own := l.summarizeSegment(offset)
-	if l.err != nil || !own.video.Codec.HasNALUnits() || own.firstKeyframe.ParameterSets.IsComplete(own.video.Codec) {
-		return nil, l.err
-	}
-	sets := l.findParameterSets(offset, own.video.Codec)
-	if protocol.GetCode(l.err) == protocol.CodeUnavailable {
-		return nil, nil
-	}
-	return maps.Clone(sets), l.err
 }

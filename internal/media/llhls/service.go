@@ -17,7 +17,6 @@ import (
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/media/feed"
 	"github.com/covey-live/baton/internal/media/hls"
-	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/serverkit/budget"
 	"github.com/covey-live/baton/protocol"
 )
@@ -49,8 +48,8 @@ type Log interface {
 
 // Index is the part of hls.Service that the service uses.
 type Index interface {
+	feed.SetIndex
 	ListRecentSegments(ctx context.Context, stream string, minDuration time.Duration, isComplete func([]hls.RecentSegment) bool) (hls.RecentSegments, error)
-	FindEarlierSets(ctx context.Context, stream string, offset protocol.Offset) (mpegts.ParameterSets, error)
 	FindEarlierAudio(ctx context.Context, stream string, offset protocol.Offset) (start, end protocol.Offset, err error)
 }
 

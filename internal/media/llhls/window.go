@@ -130,22 +130,19 @@ func (w *window) followStream(ctx context.Context) error {
 	w.packager, w.servedOffset = newPackager(recent.Segments[:plan.firstIndex+1]), plan.servedOffset
 	w.target = catchUpTarget{offset: recent.CommittedOffset, isEnded: recent.IsEnded}
 	w.packager.chargePart = func() error { return w.chargeStep(ctx) }
-	var demuxer demux.Demuxer
-	start := w.packager.first.Mark.Offset
 	startCtx, cancel := w.limitStartTime(ctx)
 	defer cancel()
-	demuxer.EarlierSets, err = w.service.Index.FindEarlierSets(startCtx, w.stream, start)
-	if err == nil {
-		err = w.loadAudioFormat(startCtx)
-	}
+	err = w.loadAudioFormat(startCtx)
 	if err != nil {
 		return err
 	}
+	start := w.packager.first.Mark.Offset
 	source, err := w.service.OpenBroadcast(ctx, w.stream, start, start)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
+	demuxer := demux.Demuxer{FindSets: feed.BindSetIndex(ctx, w.service.Index, w.stream, w.account)}
 	addFrame := func(frame demux.Frame) error {
 		err := w.chargeStep(ctx)
 		if err != nil {

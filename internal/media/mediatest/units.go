@@ -122,3 +122,8 @@ func deleteRepeatedParameterSets(codec mpegts.Codec) edit {
 func ShiftAudio(data []byte, startSeconds float64, ticks int64) []byte {
 	return encodeUnits(shiftTimestamps(ticks, func(u unit) bool { return u.pid == audioPID && u.seconds >= startSeconds })(parseUnits(data)))
 }
+
+// DeleteRepeatedSets returns data, which has H.264, with only the first copy of each parameter set.
+func DeleteRepeatedSets(data []byte) []byte {
+	return encodeUnits(deleteRepeatedParameterSets(mpegts.H264)(parseUnits(data)))
+}

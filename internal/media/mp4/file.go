@@ -9,6 +9,7 @@ import (
 	"iter"
 
 	"github.com/covey-live/baton/internal/media/demux"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -39,11 +40,14 @@ type File struct {
 	Start, End protocol.Offset
 	// IsProvisional means that the last picture is omitted because the chunk at End, which would show its end, is not committed.
 	IsProvisional bool
+	// NeedsEarlierSets means that the file depends on parameter sets before Start, which retention may remove.
+	NeedsEarlierSets bool
 	// Omitted is empty for a thumbnail.
 	Omitted demux.OmittedTracks
 
 	isThumbnail bool
 	charge      ChargeFunc
+	findSets    demux.FindSetsFunc
 	// omitsLastPicture is set if the chunks end within that picture.
 	omitsLastPicture bool
 	index            *sampleIndex
@@ -56,14 +60,17 @@ type File struct {
 // error with protocol.CodeIncomplete if the stream may continue.
 type ChunkReader func(offset protocol.Offset) Chunks
 
-// ScanFile is the first read. It calls readChunk only if chunks may end within a picture. A thumbnail
-// has only the first keyframe. The caller must close the result.
-func ScanFile(chunks Chunks, readChunk ChunkReader, isThumbnail bool, charge ChargeFunc) (*File, error) {
+// ScanFile is the first read. It calls readChunk only if chunks may end within a picture. findSets may be nil.
+// A thumbnail has only the first keyframe. The caller must close the result.
+func ScanFile(chunks Chunks, readChunk ChunkReader, findSets demux.FindSetsFunc, isThumbnail bool, charge ChargeFunc) (*File, error) {
 	index, err := createSampleIndex(charge)
 	if err != nil {
 		return nil, err
 	}
 	f := &File{isThumbnail: isThumbnail, charge: charge, index: index}
+	if findSets != nil {
+		f.findSets = f.memoizeSets(findSets)
+	}
 	err = f.visitFrames(f.recordBounds(chunks), readChunk, f.addSample)
 	if err == nil && f.dataBytes == 0 {
 		err = protocol.Errorf(protocol.CodeBadRequest, "the range has no whole keyframe or audio for an MP4 file, which needs MPEG-TS; a thumbnail needs video")
@@ -82,6 +89,22 @@ func ScanFile(chunks Chunks, readChunk ChunkReader, isThumbnail bool, charge Cha
 		return nil, err
 	}
 	return f, nil
+}
+
+// memoizeSets makes only the first search, whose result both reads get.
+func (f *File) memoizeSets(findSets demux.FindSetsFunc) demux.FindSetsFunc {
+	var firstOffset protocol.Offset
+	var firstSets mpegts.ParameterSets
+	return func(codec mpegts.Codec, offset protocol.Offset) (_ mpegts.ParameterSets, err error) {
+		if !f.NeedsEarlierSets {
+			f.NeedsEarlierSets, firstOffset = true, offset
+			firstSets, err = findSets(codec, offset)
+		}
+		if offset != firstOffset {
+			return nil, nil
+		}
+		return firstSets, err
+	}
 }
 
 func (f *File) recordBounds(chunks Chunks) Chunks {
@@ -137,7 +160,7 @@ func (f *File) Close() { f.index.close() }
 
 // visitFrames passes the frames of the file to visit, with continuous times. readChunk is nil in the second read.
 func (f *File) visitFrames(chunks Chunks, readChunk ChunkReader, visit func(*demux.Frame) error) error {
-	demuxer, timeline := demux.Demuxer{WaitsForNextPicture: true}, demux.Timeline{FillsLongGaps: !f.isThumbnail}
+	demuxer, timeline := demux.Demuxer{WaitsForNextPicture: true, FindSets: f.findSets}, demux.Timeline{FillsLongGaps: !f.isThumbnail}
 	selector := frameSelector{isThumbnail: f.isThumbnail, visit: visit}
 	addShiftedFrame := func(frame demux.Frame) error {
 		err := f.charge(demuxer.CountHeldBytes() + frame.CountHeldBytes())

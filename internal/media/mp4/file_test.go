@@ -42,7 +42,7 @@ func convertChunks(t *testing.T, chunks []protocol.Chunk, isThumbnail bool) []by
 }
 
 func convertRange(t *testing.T, chunks []protocol.Chunk, readChunk mp4.ChunkReader, isThumbnail bool) []byte {
-	file, err := mp4.ScanFile(repeatChunks(chunks, 1), readChunk, isThumbnail, ignoreCharge)
+	file, err := mp4.ScanFile(repeatChunks(chunks, 1), readChunk, nil, isThumbnail, ignoreCharge)
 	require.NoError(t, err)
 	defer file.Close()
 	var output bytes.Buffer
@@ -112,7 +112,7 @@ func TestPictureThatContinuesAfterTheRangeIsOmitted(t *testing.T) {
 		protocol.CodeUnavailable: readIncomplete,
 		protocol.CodeNoQuorum:    newReader(protocol.Chunk{}, protocol.Errorf(protocol.CodeNoQuorum, "no majority")),
 	} {
-		_, err := mp4.ScanFile(repeatChunks(truncated[50:], 1), readChunk, true, ignoreCharge)
+		_, err := mp4.ScanFile(repeatChunks(truncated[50:], 1), readChunk, nil, true, ignoreCharge)
 		require.Equal(t, expectedCode, protocol.GetCode(err))
 	}
 }
@@ -124,7 +124,7 @@ func TestInputThatNoFileCanHoldIsRefused(t *testing.T) {
 		"needs MPEG-TS":                     {[]byte("text")},
 		"the range has no bytes":            nil,
 	} {
-		_, err := mp4.ScanFile(repeatChunks(mediatest.SplitLog(t, sessions...), 1), readNoChunk, false, ignoreCharge)
+		_, err := mp4.ScanFile(repeatChunks(mediatest.SplitLog(t, sessions...), 1), readNoChunk, nil, false, ignoreCharge)
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, protocol.CodeBadRequest, protocol.GetCode(err))
 	}
@@ -141,7 +141,7 @@ func TestMemoryDoesNotGrowWithTheLength(t *testing.T) {
 	}
 	chunks := slices.Clip(mediatest.SplitLog(t, mediatest.Samples["regular"].Encode(t)))
 	initialBytes := measureHeap()
-	file, err := mp4.ScanFile(repeatChunks(chunks, sessionCount), readNoChunk, false, ignoreCharge)
+	file, err := mp4.ScanFile(repeatChunks(chunks, sessionCount), readNoChunk, nil, false, ignoreCharge)
 	require.NoError(t, err)
 	defer file.Close()
 	require.Less(t, measureHeap()-initialBytes, int64(512<<10), "the index of an hour has 5 MB")

@@ -96,7 +96,8 @@ func (s *Server) scanMP4(ctx context.Context, account *feed.Account, header http
 	}
 	defer source.Close()
 	readChunk := func(offset protocol.Offset) mp4.Chunks { return s.readChunkAt(ctx, account.Pacer, stream, offset) }
-	file, err = mp4.ScanFile(source.listChunks(ctx, account.Pacer), readChunk, isThumbnail, func(heldBytes int) error { return account.ChargeStep(ctx, heldBytes) })
+	findSets := feed.BindSetIndex(ctx, s.HLS, stream, account)
+	file, err = mp4.ScanFile(source.listChunks(ctx, account.Pacer), readChunk, findSets, isThumbnail, func(heldBytes int) error { return account.ChargeStep(ctx, heldBytes) })
 	if err != nil {
 		return nil, false, err
 	}
@@ -104,7 +105,7 @@ func (s *Server) scanMP4(ctx context.Context, account *feed.Account, header http
 	if isIncomplete {
 		header.Set(protocol.IncompleteHeader, "true")
 	}
-	isFinal := source.hasFixedStart && !isIncomplete && !file.IsProvisional
+	isFinal := source.hasFixedStart && !isIncomplete && !file.IsProvisional && !file.NeedsEarlierSets
 	// A future end_time resolves to the end of an ended stream, which the next broadcast moves.
 	hasFixedEnd := isThumbnail || file.End >= source.limit && !requested.endTime.After(s.Reader.GetTime())
 	if isFinal && !hasFixedEnd && requested.acceptsRedirect {

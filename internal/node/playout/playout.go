@@ -72,6 +72,7 @@ func New(log *Log, index llhls.Index, keyring *auth.Keyring, logger *slog.Logger
 		closes:  factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_closed_readers_total", Help: "Closed or refused RTMP and SRT readers, by error code or ok."}, []string{"protocol", "code"}),
 		skips:   factory.NewCounterVec(prometheus.CounterOpts{Name: "baton_output_skips_total", Help: "Skips of a slow RTMP or SRT reader to a keyframe."}, []string{"protocol"}),
 	}
+	s.hub.Index = index // The offsets of a live log are not in the index.
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_streams", Help: "Streams that are demultiplexed for live outputs."}, log.countStreams)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baton_output_memory_bytes", Help: "Frames that live outputs hold."}, func() float64 { return float64(frameBudget.GetUsedBytes()) })
 	for _, name := range []string{"rtmp", "rtmps", "srt"} {
