@@ -161,7 +161,7 @@ func (d *Demuxer) startFirstJump(t *track, next timestamp, ticks, shiftTicks int
 func (d *Demuxer) detectJump(t *track, next timestamp, ticks, headerStepTicks int64) (isJump bool) {
 	times := &t.times
 	offsetTicks, errorTicks := headerStepTicks-(times.endTicks-times.ticks), ticks-times.endTicks
-	hasDuration := t.index != VideoTrack && t.format != nil && t.format.SampleRate > 0
+	hasDuration := t.hasFrameDurations()
 	isJump = measureDistance(offsetTicks, 0) >= minJumpTicks && (hasDuration || measureDistance(headerStepTicks, times.lastStepTicks) >= minJumpTicks)
 	if !isJump || times.nextReasons&awaitsReturn != 0 {
 		return isJump
@@ -174,12 +174,17 @@ func (d *Demuxer) detectJump(t *track, next timestamp, ticks, headerStepTicks in
 	return true
 }
 
+func (t *track) hasFrameDurations() bool { return t.format != nil && t.format.SampleRate > 0 }
+
 // undoJump reports whether next returns to the times before the jump. It then moves the held frames to end at next.
 func (d *Demuxer) undoJump(t *track, next timestamp, headerStepTicks int64) (hasReturned bool) {
 	times, jump := &t.times, t.times.jump
 	backTicks := times.endTicks - times.ticks - headerStepTicks
 	ticks := jump.baseTicks + mpegts.WrapTicks(next.headerTicks-jump.baseHeaderTicks)
 	hasReturned = measureDistance(backTicks, jump.offsetTicks) < measureDistance(jump.offsetTicks, 0)/2 && ticks > jump.baseTicks
+	if !t.hasFrameDurations() && jump.offsetTicks > 0 && headerStepTicks > 0 { // Pictures that are in order have a variable rate.
+		hasReturned = false
+	}
 	if jump.isFirst {
 		hasReturned = jump.baseTicks-ticks > mpegts.MaxReorderTicks && jump.baseTicks-ticks < mpegts.MaxStepTicks
 	}

@@ -1,6 +1,7 @@
 package demux_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -67,6 +68,37 @@ func TestOutlierOfEitherTimestampChangesNoTime(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestVariableFrameRateKeepsItsTimes(t *testing.T) {
+	for seed := range uint64(50) {
+		random, frames, stepTicks := rand.New(rand.NewPCG(seed, 0)), mediatest.GenerateFrames(0, 200, 1000), int64(pictureTicks)
+		expected := []int64{0}
+		for index := 1; index < len(frames); index++ {
+			if random.IntN(2) == 0 {
+				stepTicks = pictureTicks << random.IntN(7)
+			}
+			frames[index].DecodeTicks = frames[index-1].DecodeTicks + stepTicks
+			expected = append(expected, frames[index].DecodeTicks)
+		}
+		require.Equal(t, expected, listOutputTimes(t, mediatest.MuxFrames(t, frames), demux.VideoTrack), "seed %d", seed)
+	}
+}
+
+func TestBFramesOfAVariableFrameRateKeepTheirTimes(t *testing.T) {
+	const arguments = "-f lavfi -i testsrc2=size=64x36:rate=25 -t 120 -vf select=lt(random(0)\\,0.03)+lt(mod(t\\,9)\\,1) -fps_mode vfr -c:v libx264 -threads 1 -preset veryfast -g 1000 -sc_threshold 0 -b_strategy 0 -f mpegts -"
+	input := mediatest.RunReference(t, strings.Fields(arguments)...)
+	var expected []int64
+	for packet := range slices.Chunk(input, mpegts.PacketBytes) {
+		header, _ := mpegts.Packet(packet).SplitPES()
+		if times := header.ListTimestamps(); times != nil {
+			expected = append(expected, times[0])
+		}
+	}
+	for index := range slices.Backward(expected) {
+		expected[index] -= expected[0]
+	}
+	require.Equal(t, expected, listOutputTimes(t, input, demux.VideoTrack))
 }
 
 func TestPauseOfAllTracksIsRemovedFromThePresentationTimesOfBFrames(t *testing.T) {
