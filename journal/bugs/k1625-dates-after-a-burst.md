@@ -17,6 +17,7 @@ a backlog that was written at once was dated 4 s early, which `TestSessionThatBe
 
 **Tests.** `TestDatesEqualChunkTimesAfterAnInitialBurst`, `TestBurstDatesNoSegmentWithinThePreviousSession`.
 
-**Cost.** During the upgrade, nodes of 0.4 list the later date for such a segment.
+**Cost.** During the upgrade, nodes of 0.4 list the later date for such a segment. A range that ends before the first chunk is empty, although it is within that segment's dates.
+A checker that requires every date to equal its chunk's time reports these segments. The bug affected every clip of a session, and these costs only its first second.
 
 **Open.** A later burst. An earlier date would then select the previous keyframe (`TestKnownIssueDatesEqualChunkTimesAfterALaterBurst`).

@@ -72,7 +72,9 @@ func (p *Pacer) startJobs() {
 func (p *Pacer) TryStart(nodes []topology.NodeID, waitingCount int, retry func()) bool {
 	now := p.monitor.env.Now()
 	load, isDelayed := p.monitor.measureLoad(nodes)
-	if isDelayed || now > p.startedAt+pacerIdleTimeout {
+	if now > p.startedAt+pacerIdleTimeout {
+		p.addedRate, p.yieldedRoundCount = 0, 0
+	} else if isDelayed {
 		p.addedRate = 0
 	}
 	rate := minRoundRate + max(p.addedRate, p.yieldedRoundCount/yieldTime.Seconds())

@@ -90,9 +90,23 @@ func TestPacerDrainsAnyBacklogBesideDelayedPeer(t *testing.T) {
 		j.delayPeer()
 		j.addJobs(jobCount)
 		require.Less(t, j.countStarts(5*time.Second), 10*minRoundRate)
-		j.RunFor(timeout - 5*time.Second)
+		j.RunFor(2 * time.Second)
+		require.LessOrEqual(t, j.countStarts(time.Second), 5*minRoundRate)
+		j.RunFor(timeout - 8*time.Second)
 		require.Equal(t, jobCount, j.startCount)
 	}
+}
+
+// A caller with its own queue may drop its last jobs.
+func TestPacerYieldsAgainAfterABacklogThatEndedWithoutAStart(t *testing.T) {
+	j := newPacedJobs(fullLoadSegmentCount)
+	j.delayPeer()
+	j.addJobs(20_000)
+	j.RunFor(20 * time.Second)
+	j.pacer.waiting = nil
+	j.RunFor(2 * pacerIdleTimeout)
+	j.addJobs(300)
+	require.LessOrEqual(t, j.countStarts(time.Second), 2*minRoundRate)
 }
 
 // A queue with priorities starts its least urgent job only when no other waits.
