@@ -72,9 +72,7 @@ func (p *Pacer) startJobs() {
 func (p *Pacer) TryStart(nodes []topology.NodeID, waitingCount int, retry func()) bool {
 	now := p.monitor.env.Now()
 	load, isDelayed := p.monitor.measureLoad(nodes)
-	if now > p.startedAt+pacerIdleTimeout {
-		p.addedRate, p.yieldedRoundCount = 0, 0
-	} else if isDelayed {
+	if isDelayed || now > p.startedAt+pacerIdleTimeout {
 		p.addedRate = 0
 	}
 	rate := minRoundRate + max(p.addedRate, p.yieldedRoundCount/yieldTime.Seconds())

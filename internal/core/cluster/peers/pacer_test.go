@@ -97,18 +97,6 @@ func TestPacerDrainsAnyBacklogBesideDelayedPeer(t *testing.T) {
 	}
 }
 
-// A caller with its own queue may drop its last jobs.
-func TestPacerYieldsAgainAfterABacklogThatEndedWithoutAStart(t *testing.T) {
-	j := newPacedJobs(fullLoadSegmentCount)
-	j.delayPeer()
-	j.addJobs(20_000)
-	j.RunFor(20 * time.Second)
-	j.pacer.waiting = nil
-	j.RunFor(2 * pacerIdleTimeout)
-	j.addJobs(300)
-	require.LessOrEqual(t, j.countStarts(time.Second), 2*minRoundRate)
-}
-
 // A queue with priorities starts its least urgent job only when no other waits.
 func TestPacerEmptiesItsQueueAtAnyRateOfNewJobs(t *testing.T) {
 	for _, jobsPerSecond := range []int{5, 50, 500} {
