@@ -1,0 +1,53 @@
+package uplink
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/covey-live/baton/internal/testkit/testenv"
+)
+
+func TestLossyLinkGetsConnectionsAfterItsRouteHasGrown(t *testing.T) {
+	testenv.SkipSlowTest(t)
+	for _, roundTrip := range []time.Duration{80 * ms, 200 * ms, 400 * ms} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			m := runModel(t, 1, 3e6, 45*second, modelLink{bitsPerSecond: 12e6, roundTrip: 20 * ms, updateLink: func(link *modelLink, now time.Duration) {
+				if now >= 3*second {
+					link.roundTrip, link.lossRate = roundTrip, 0.01
+				}
+			}})
+			assert.Less(t, m.getDelay(35*second, 1), 2*roundTrip+400*ms)
+		})
+	}
+}
+
+func TestShortQueueOfAFullLinkIsNoLongerRoute(t *testing.T) {
+	m := runModel(t, 1, 3e6, 20*second, modelLink{bitsPerSecond: 1e6, roundTrip: 20 * ms, queueDelay: 100 * ms})
+	assert.Positive(t, m.scheduler.paths[0].route.nextTrialAt, "no trial has failed")
+	assert.Less(t, m.getOverhead(), 0.15)
+}
+
+func TestPastFadeOfAModemDoesNotDelayItsUse(t *testing.T) {
+	testenv.SkipSlowTest(t)
+	const failureTime = 30 * second
+	for _, test := range []struct {
+		roundTrip, maxDelay time.Duration
+		fadedBitsPerSecond  float64
+	}{{40 * ms, 450 * ms, 10e3}, {40 * ms, 450 * ms, 50e3}, {80 * ms, 750 * ms, 50e3}, {300 * ms, 3 * second, 500e3}} {
+		t.Run(fmt.Sprint(test.roundTrip, ",", test.fadedBitsPerSecond), func(t *testing.T) {
+			t.Parallel()
+			faded := modelLink{bitsPerSecond: 10e6, roundTrip: test.roundTrip, queueDelay: 3 * second, updateLink: func(link *modelLink, now time.Duration) {
+				link.bitsPerSecond = 10e6
+				if now >= 6700*ms && now < 14*second {
+					link.bitsPerSecond = test.fadedBitsPerSecond
+				}
+			}}
+			m := runModel(t, 1, 6e6, failureTime+12*second, faded, modelLink{bitsPerSecond: 10e6, roundTrip: test.roundTrip, outages: [][2]time.Duration{{failureTime, never}}})
+			assert.Less(t, m.getDelay(failureTime-second, 1), test.maxDelay)
+		})
+	}
+}
