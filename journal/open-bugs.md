@@ -18,8 +18,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |
 | K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | `forward.TestKnownIssueRunFailsIfATargetRefusesAllMedia` |
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
-| K1640 | A node without data connections accepts streams | `Monitor.CanReachWriteQuorum` counts a peer by the heartbeats of its control connection. | `sim.TestKnownIssueNodeWithoutDataConnectionsRefusesAHello` |
-| K1642 | The last chunks of a half-connected owner are late | By the code, `stream.queryOwner` waits on dead control connections, and nobody seals a segment whose owner is still heard. | None |
 | K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |
 | K1646 | A stalled SRT reader stays connected | `sender.handleReplies` resets its timeout at any packet. | `srt.TestKnownIssueReaderThatAcceptsNothingIsDisconnected` |
 | K1648 | A live reader skips to old keyframes | `Cursor.advanceLive` applies its lookup two batches late, and a reconnect does none. | None |
@@ -47,3 +45,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1676 | A region's return moves sessions | The handshakes with the returned nodes take [a tenth of the CPU time](background-pacing.md) for 3 s. | None |
 | K1677 | The storm misses 1 s | Detection and two lease rounds take 0.6 s, and a starved standby [adds the rest](storm-time.md). | None |
 | K1722 | No archiving while half of the sites are down | The settings that allow deletions need a majority of the sites, and [uploads use them too](bugs/k1721-missing-object-during-an-outage.md). | None |
+| K2000 | A late control lane delays reads | Its pongs still arrive, so every timeout grows with the delay, and no error moves the reader. | `sim.TestKnownIssueControlLaneThatIsSecondsLateDelaysNoRead` |
+| K2001 | A half-connected region acks chunks that others cannot read | Two of its sites are a write quorum, until its lanes to two other regions have stalled. | `sim.TestKnownIssueRegionWithoutDataConnectionsAcksOnlyReadableChunks` |
+| K2003 | A lane fault rarely misses a limit | See [K1640](bugs/k1640-half-alive-lanes.md#tests). | None |

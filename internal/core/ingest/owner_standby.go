@@ -64,6 +64,18 @@ func (o *Owner) ListReplicas() []topology.NodeID {
 	return nodes
 }
 
+// GetUncommittedAge implements standby.Publisher.
+func (o *Owner) GetUncommittedAge() time.Duration {
+	switch {
+	case o.liveOwner != nil:
+		return o.liveOwner.GetUncommittedAge()
+	case o.writer == nil || o.state.isTakingOver():
+		return 0
+	default:
+		return o.writer.GetUncommittedAge()
+	}
+}
+
 // CountCommits returns how many takeovers and acks this node's sessions have had.
 func (s *Service) CountCommits() uint64 { return s.commitCount }
 

@@ -82,7 +82,7 @@ func (o *Owner) sealWithoutWriteQuorum() {
 
 func (o *Owner) checkStall() error {
 	switch {
-	case o.stalledFor >= maxCommitStall:
+	case o.stalledFor >= maxCommitStall, o.service.peers.LacksMediaLanes() && !o.hasInputPaused(): // It may still commit within its region.
 		return o.service.newWriteQuorumError(o.hello.Stream)
 	case o.stalledFor >= isolationTimeout && !o.service.peers.IsCongested():
 		return o.service.checkQuorum(o.hello.Stream)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/covey-live/baton/internal/core/cluster/topology"
 	"github.com/covey-live/baton/internal/core/env"
+	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/protocol"
 )
 
@@ -19,6 +20,8 @@ const (
 	// isolationTimeout is the time without a chunk or a snapshot after which waiting reads fail, so
 	// that their clients reach another node within those 3 s. It is stallTimeout if heartbeats show the isolation.
 	isolationTimeout = 2 * time.Second
+	// proposalQueryInterval exceeds the time of a snapshot whose owner answers.
+	proposalQueryInterval = 400 * time.Millisecond
 )
 
 // follower receives the live chunks of one stream, for all readers on this node and for the nodes
@@ -34,6 +37,9 @@ type follower struct {
 	// confirmedAt is the time of the last chunk or snapshot.
 	confirmedAt time.Duration
 	isResolving bool
+	// proposalQueryAt is when queryProposal is next due, while isResolving lasts.
+	proposalQueryAt    time.Duration
+	isQueryingProposal bool
 }
 
 // startFollowing keeps live chunks arriving. A new subscription starts at from.
@@ -107,13 +113,31 @@ func (f *follower) handleTick(now time.Duration) {
 func (f *follower) handleStall() {
 	st := f.stream
 	if !f.isResolving {
-		f.isResolving = true
+		f.isResolving, f.proposalQueryAt = true, st.env.Now()+proposalQueryInterval
 		st.snapshotQueries.requestResult(f.handleSnapshot)
+	} else if st.record.Open != nil && !f.isQueryingProposal && st.env.Now() >= f.proposalQueryAt+st.env.ReplyMargin {
+		f.queryProposal()
 	}
 	err := st.checkQuorum()
 	if err != nil {
 		f.failReads(err)
 	}
+}
+
+// queryProposal takes the watermark from a roll that the owner could not confirm. A snapshot awaits the outcome of
+// that roll for seconds, but an owner seals only at its committed offset (S5), whether or not the record is chosen.
+func (f *follower) queryProposal() {
+	st := f.stream
+	f.isQueryingProposal = true
+	st.service.dependencies.Lease.Read(st.name, func(reported lease.Snapshot, _ error) {
+		f.isQueryingProposal, f.proposalQueryAt = false, st.env.Now()+proposalQueryInterval
+		for _, sealed := range reported.Record.Sealed {
+			if sealed.ID.Epoch == reported.Record.Revision.Epoch && st.isOpenSegment(sealed.ID) && sealed.End > st.watermark {
+				st.raiseWatermark(sealed.ID, sealed.End)
+				f.wakeReads()
+			}
+		}
+	})
 }
 
 // checkQuorum returns an error if no chunks arrive, and heartbeats show no majority of the acceptors.

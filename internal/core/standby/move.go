@@ -12,6 +12,8 @@ import (
 const (
 	// maxRollWait is the lateness by which a roll has replaced silent replicas. Otherwise this node's own link hides them.
 	maxRollWait = 1200 * time.Millisecond
+	// overdueAge leaves as long again for a move.
+	overdueAge = time.Second
 	// departureCostDuration is how long a session that has moved still adds to the lateness of this node, by its backlog,
 	// its seal and its takeover.
 	departureCostDuration = time.Second
@@ -31,6 +33,7 @@ const (
 // first. A move adds to the delay of a session, so none leaves a node that catches up quickly.
 func (s *Service) shedSessions() {
 	var late []*Session
+	overdueCount := 0
 	earlierCount, recentCount := s.countDepartures()
 	totalCount := earlierCount + recentCount + s.sessions.Len() - s.readerCount
 	for session := range s.sessions.All() {
@@ -39,6 +42,9 @@ func (s *Service) shedSessions() {
 			session.update()
 		case session.advice.MoveTo != "":
 			recentCount++
+		case session.isOverdue():
+			late = append(late, session)
+			overdueCount++
 		case session.publisher.GetLateness() > flow.LateSessionThreshold:
 			late = append(late, session)
 		}
@@ -46,11 +52,11 @@ func (s *Service) shedSessions() {
 	if len(late) == 0 {
 		return
 	}
-	slices.SortStableFunc(late, func(a, b *Session) int { return cmp.Compare(b.publisher.GetLateness(), a.publisher.GetLateness()) })
+	slices.SortStableFunc(late, func(a, b *Session) int { return cmp.Compare(b.getLateness(), a.getLateness()) })
 	policy, movedCount := s.Peers.GetMovePolicy(earlierCount), earlierCount+recentCount
-	allowedCount := min(s.Peers.CountExcessSessions(), policy.CountPerSecond) - recentCount
+	allowedCount := min(max(s.Peers.CountExcessSessions(), overdueCount-earlierCount), policy.CountPerSecond) - recentCount
 	for _, session := range late[:min(len(late), max(0, allowedCount))] {
-		if session.publisher.GetLateness() < policy.GetMinLateness(float64(movedCount)/float64(totalCount)) {
+		if session.getLateness() < policy.GetMinLateness(float64(movedCount)/float64(totalCount)) {
 			return
 		}
 		session.adviseMove(session.chooseOnTimeNode(), "advised a late session to move")
@@ -59,6 +65,22 @@ func (s *Service) shedSessions() {
 			session.update()
 		}
 	}
+}
+
+// isOverdue reports that the commits of a session keep falling behind, so that it must move to stay within the time of a resume.
+// On a node with few sessions, the estimate of its capacity is too noisy to show that.
+func (s *Session) isOverdue() bool {
+	age := s.publisher.GetUncommittedAge()
+	s.minUncommittedAge = min(cmp.Or(s.minUncommittedAge, age), age)
+	return age >= overdueAge && age >= s.minUncommittedAge+flow.LateSessionThreshold
+}
+
+// getLateness also covers an overdue session whose timestamps run faster than its acks.
+func (s *Session) getLateness() time.Duration {
+	if s.isOverdue() {
+		return max(s.publisher.GetLateness(), s.publisher.GetUncommittedAge())
+	}
+	return s.publisher.GetLateness()
 }
 
 // countDepartures divides the shed sessions that closed within departureMemory at departureCostDuration.

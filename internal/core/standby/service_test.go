@@ -28,6 +28,7 @@ func (*idlePublisher) EstimateBitrate() int64            { return flow.AssumedBi
 func (*idlePublisher) GetChunkInterval() time.Duration   { return 0 }
 func (*idlePublisher) GetLoad() int64                    { return flow.AssumedBitrate }
 func (*idlePublisher) GetLateness() time.Duration        { return 0 }
+func (*idlePublisher) GetUncommittedAge() time.Duration  { return 0 }
 func (*idlePublisher) IsWaiting() bool                   { return false }
 func (p *idlePublisher) ListReplicas() []topology.NodeID { return p.replicas }
 func (*idlePublisher) RecordAdvice(standby.Advice)       {}

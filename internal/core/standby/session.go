@@ -44,6 +44,8 @@ type Publisher interface {
 	ListReplicas() []topology.NodeID
 	// GetLateness returns how far the acks have fallen behind the stream's own best.
 	GetLateness() time.Duration
+	// GetUncommittedAge returns for how long the oldest written chunk has waited, or 0.
+	GetUncommittedAge() time.Duration
 	// IsWaiting reports whether a takeover or a chunk is waiting.
 	IsWaiting() bool
 	// RecordAdvice gets the client's current advice.
@@ -65,6 +67,8 @@ type Session struct {
 	reviewAt time.Duration
 	// waitTicks counts the ticks for which the publisher has waited without progress.
 	waitTicks int
+	// minUncommittedAge is the lowest that an outlier has seen since no chunk waited, or 0.
+	minUncommittedAge time.Duration
 	// skipTicks counts down to the next periodic update.
 	skipTicks int
 	// returnAt is the earliest time of the next advice to return home, and moveAdvisedAt that of the last to move.
@@ -115,6 +119,9 @@ func (s *Session) update() {
 			s.assignStandby(s.advice.Standby, load)
 		}
 		s.advice.IsSparse = isSparse(s.publisher)
+		if !s.service.Peers.IsOutlier() {
+			s.minUncommittedAge = 0
+		}
 		s.updateStall()
 		s.updateReturn()
 	} else {

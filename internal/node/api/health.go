@@ -53,6 +53,8 @@ func (s *Server) findReadinessError() error {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is catching up, and awaits %v: start those nodes, or run 'baton cluster declare-lost' for one that will never run", self, status.AwaitedNodes)
 	case !s.canReachQuorum():
 		return protocol.Errorf(protocol.CodeNoQuorum, "node %s cannot reach a quorum", self)
+	case s.Engine.Peers.LacksMediaLanes():
+		return protocol.Errorf(protocol.CodeNoQuorum, "the peers of node %s answer heartbeats, but receive none of its media: check that it can dial their peer ports", self)
 	case !s.Engine.Peers.CanReachWriteQuorum():
 		return protocol.Errorf(protocol.CodeNoQuorum, "node %s has no write quorum: fewer than 2 reachable sites have a disk that is neither full nor failed", self)
 	}

@@ -23,6 +23,8 @@ type standbyClient struct {
 	home       *world.Node
 	connection *connection
 	moveCount  int
+	// avoidedRegion is that of the last node that lacked a quorum, as in package client.
+	avoidedRegion string
 	// onAck runs after each reply.
 	onAck func()
 
@@ -66,7 +68,7 @@ func (c *standbyClient) dialNode(node *world.Node, done func()) {
 func (c *standbyClient) dialOtherNodes(done func()) {
 	c.dialCount++
 	dialCount := c.dialCount
-	for _, node := range c.run.selectNodes(func(node *world.Node) bool { return node != c.connection.node }) {
+	for _, node := range c.run.selectNodes(func(node *world.Node) bool { return node != c.connection.node && node.Region != c.avoidedRegion }) {
 		c.dialNode(node, func() {
 			if c.dialCount == dialCount {
 				c.dialCount++
@@ -123,6 +125,9 @@ func (c *standbyClient) handleReply() {
 
 func (c *standbyClient) handleConnectionLoss() {
 	c.connection.isAbandoned = true
+	if protocol.GetCode(c.connection.err) == protocol.CodeNoQuorum {
+		c.avoidedRegion = c.connection.node.Region
+	}
 	if c.detector.IsStandbyReady() {
 		c.moveTo(c.standby.node)
 		return

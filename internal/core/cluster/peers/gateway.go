@@ -34,6 +34,8 @@ func (m *Monitor) refreshGateways() {
 		known.isGateway = isGateway
 		if isGateway {
 			m.gateways = append(m.gateways, known)
+		} else if !known.isReplicaCandidate && known.mediaLane.state != laneStalled {
+			m.resetLane(known)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (m *Monitor) openReplicaCandidateLanes() {
 	for _, replicaCandidate := range m.gateways {
 		if now := m.env.Now(); now >= replicaCandidate.openLanesAt && (replicaCandidate.Region != m.self.Region || m.needsOwnRegion) {
 			replicaCandidate.openLanesAt = now + laneRenewalInterval
-			m.env.Router.Send(replicaCandidate.ID, &openMediaLane{})
+			m.sendLaneProbe(replicaCandidate)
 			m.env.Router.Send(replicaCandidate.ID, &openReadLane{})
 		}
 	}

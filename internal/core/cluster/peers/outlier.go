@@ -53,7 +53,7 @@ func (m *Monitor) isStatusOutdated(known *peer) bool {
 }
 
 // neighborhood counts the neighbors that answer.
-type neighborhood struct{ count, delayedCount, lateCount, trailingCount, slowDiskCount, outlierCount, senderCount, lateVoteCount int }
+type neighborhood struct{ count, delayedCount, lateCount, trailingCount, slowDiskCount, outlierCount, senderCount, lateVoteCount, nearbyOutlierCount int }
 
 func (m *Monitor) countNeighbors() (n neighborhood) {
 	for _, known := range m.neighbors {
@@ -64,11 +64,17 @@ func (m *Monitor) countNeighbors() (n neighborhood) {
 			n.slowDiskCount += countIf(known.status.IsDiskSlow || known.status.IsDelayed)
 			n.lateCount += countIf(known.status.IsLate)
 			n.outlierCount += countIf(m.isOutlier(known))
+			n.nearbyOutlierCount += countIf(m.isOutlier(known) && m.canFailWithSelf(known))
 			n.senderCount += countIf(known.receivedVerdict != flow.VerdictNone)
 			n.lateVoteCount += countIf(m.isLateVoteValid(known))
 		}
 	}
 	return n
+}
+
+// canFailWithSelf reports that known is in this node's region, or in its site if the replica candidates span few regions.
+func (m *Monitor) canFailWithSelf(known *peer) bool {
+	return known.Site == m.self.Site || known.Region == m.self.Region && !m.needsOwnRegion
 }
 
 // isLateVoteValid needs a queue at this node's disk if sender is late itself, since it then finds all its receivers late.
@@ -84,6 +90,7 @@ func (m *Monitor) isOutlier(known *peer) bool {
 // most senders say so, and an outlier if most of its neighbors are on time meanwhile.
 func (m *Monitor) updateOutliers() {
 	m.removeFormerNeighbors()
+	m.probeMediaLanes()
 	if !m.self.status.IsDelayed {
 		m.delayedAt = m.env.Now()
 	}
@@ -107,12 +114,14 @@ func (m *Monitor) updateOutliers() {
 		m.updateVerdict(known, mayEject(), isMostlyOnTime)
 		n.outlierCount += countIf(m.isOutlier(known) && !wasOutlier)
 	}
-	// The limits of mayEject guard against lateness that other nodes cause.
+	// The limits of mayEject guard against lateness that other nodes cause. One fault makes all nodes of a site late.
+	n.outlierCount -= n.nearbyOutlierCount
 	if (mayEject() || starvation > flow.LateSessionThreshold) && isMostlyOnTime && (isLateReceiver || m.flow.IsLate()) {
 		m.eject(&m.ownEjection)
 	}
-	load, isOutlier := &m.self.status.Load, now < m.ownEjection.endsAt && isMostlyOnTime
-	load.WasOutlier = now < m.ownEjection.endsAt+2*m.ownEjection.duration
+	lacksMediaLanes := m.LacksMediaLanes()
+	load, isOutlier := &m.self.status.Load, (now < m.ownEjection.endsAt || lacksMediaLanes) && isMostlyOnTime
+	load.WasOutlier = now < m.ownEjection.endsAt+2*m.ownEjection.duration || lacksMediaLanes
 	m.flow.SetVerdicts(isLateReceiver, n.lateVoteCount > 0)
 	if load.IsDelayed == m.flow.IsOnTime() || load.IsLate != m.flow.WasLate() || load.IsOutlier != isOutlier {
 		load.IsDelayed, load.IsLate, load.IsOutlier = !m.flow.IsOnTime(), m.flow.WasLate(), isOutlier
