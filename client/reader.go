@@ -43,6 +43,7 @@ type ReaderOptions struct {
 	// Live, with Follow, starts at the latest keyframe and stays with the newest committed video. It skips the
 	// backlog of a publisher with PublisherOptions.LiveFirst, and what this Reader is over 3 s behind. The chunk
 	// after a skip has protocol.FlagDiscontinuity. UsesLiveLog is the same without the second kind of skip.
+	// With Live, the Reader receives up to 64 MiB ahead, and the callbacks run on another goroutine, also between calls.
 	Live, UsesLiveLog bool
 	// Timeout, if not 0, fails a read after this long without progress. Following an idle stream
 	// on a working connection counts as progress. The error has the code of the last failure.
@@ -72,6 +73,8 @@ type Reader struct {
 	readerID atomic.Uint32
 	// pending gets the result of a receive that has outlasted its ReadChunk call, or is nil.
 	pending chan receiveResult
+	// queue replaces pending with ReaderOptions.Live.
+	queue *liveQueue
 
 	mutex     sync.Mutex // Held during a receive.
 	connector *connector
@@ -115,6 +118,9 @@ func NewReader(config Config, stream string, options ReaderOptions) (*Reader, er
 	}
 	r := &Reader{stream: stream, options: options, connector: connector, offset: options.Offset}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
+	if options.Live {
+		r.queue = newLiveQueue(r.receiveNext)
+	}
 	return r, nil
 }
 
@@ -139,6 +145,9 @@ func (r *Reader) Read(buffer []byte) (int, error) {
 func (r *Reader) ReadChunk(ctx context.Context) (protocol.Chunk, error) {
 	if r.ctx.Err() != nil {
 		return protocol.Chunk{}, ErrClosed
+	}
+	if r.queue != nil {
+		return r.queue.takeChunk(ctx)
 	}
 	if r.pending == nil {
 		if ctx.Done() == nil {

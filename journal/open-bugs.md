@@ -20,9 +20,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
 | K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |
 | K1646 | A stalled SRT reader stays connected | `sender.handleReplies` resets its timeout at any packet. | `srt.TestKnownIssueReaderThatAcceptsNothingIsDisconnected` |
-| K1648 | A live reader skips to old keyframes | `Cursor.advanceLive` applies its lookup two batches late, and a reconnect does none. | None |
-| K1649 | A stalled live reader never skips | Only the node judges lateness, and it does not count bytes that wait in the socket. | None |
-| K1650 | A live reader fails behind retention | `Reader.OpenLiveRead` tolerates only `bad_offset`. | None |
 | K1654 | `--max-backlog` stays on policed QUIC | `Scheduler.compareTransports` needs a lag of 1.5 s, and does not count blocked writes. | None |
 | K1655 | QUIC takes a longer route for a queue | `sampler.baseRoundTrip` keeps its minimum for 2 to 4 minutes. | `ratecontrol.TestKnownIssueLongerRouteOfAnIdleLinkIsNoQueue` |
 | K1656 | A recovered modem keeps its faded rate | Nothing probes an unused path, or expires `Controller.bytesPerSecond`. | None |

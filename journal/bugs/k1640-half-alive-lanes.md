@@ -41,3 +41,6 @@ K2000 and K2001 are outside the check, and have their own tests.
 `TestSlightlyOverloadedNodeKeepsHalfOfItsSessions` is chaotic: its 24 first seeds gave 6 to 40 moves before this change, and after it.
 
 **Cost.** One small message per second on each idle lane to a replica candidate, and 10 bytes per pong. A lane to a node of 0.4 never counts as stalled.
+
+The probes shifted the random numbers of `TestConcurrentRequestsKeepTheReadLag`, and 3 of 6,000 seeds then took 3.05 s. A resolution probed a segment just as its own node sealed it, and awaited
+that probe's timeout. It now awaits the seal, and none of 8,000 seeds exceeds 2.85 s.

@@ -86,6 +86,8 @@ func (r *resolution) readRecord() {
 			r.done(snapshot.Record, nil)
 		case snapshot.IsChosen && awaitsTailCopy(snapshot.Record) && !r.peers.CanReachWriteQuorum():
 			r.recheckTail(snapshot)
+		case snapshot.Record.Open != nil && !snapshot.IsChosen && r.refusedClaim == nil && r.hasLocalSealAfter(r.readAt): // A probe may outlast it by probeTimeout.
+			r.awaitLocalSeal()
 		case snapshot.Record.Open != nil:
 			r.probeOpenSegment(snapshot)
 		case snapshot.IsChosen && !r.minimum.IsAfter(snapshot.Record.Revision):

@@ -20,6 +20,8 @@ type liveRange struct {
 	// logEpoch is the parameter live_log, or 0.
 	logEpoch  protocol.Epoch
 	hasOffset bool
+	// joinDeadline is joinDeadlineParameter, or 0.
+	joinDeadline int64
 }
 
 // parseLiveRange takes the rest of the request as parsed.
@@ -28,10 +30,11 @@ func parseLiveRange(r *http.Request, parsed dataRange) (live liveRange, err erro
 	isLive, liveError := parseBooleanParameter(r, "live")
 	logEpoch, logError := parseIntegerParameter(r, "live_log", 0, 1, math.MaxInt64)
 	lastEpoch, headerError := strconv.ParseUint(cmp.Or(header, "0"), 10, 63)
-	live = liveRange{isLive || header != "", isLive, protocol.Epoch(lastEpoch), protocol.Epoch(logEpoch), query.Has("offset")}
+	joinDeadline, deadlineError := parseIntegerParameter(r, joinDeadlineParameter, 0, 1, math.MaxInt64)
+	live = liveRange{isLive || header != "", isLive, protocol.Epoch(lastEpoch), protocol.Epoch(logEpoch), query.Has("offset"), int64(joinDeadline)}
 	switch {
-	case liveError != nil || logError != nil:
-		err = cmp.Or(liveError, logError)
+	case liveError != nil || logError != nil || deadlineError != nil:
+		err = cmp.Or(liveError, logError, deadlineError)
 	case headerError != nil:
 		err = protocol.Errorf(protocol.CodeBadRequest, "header %s=%.40q is not an epoch", protocol.LiveEpochHeader, header)
 	case !live.usesLiveLog && live.logEpoch == 0:
@@ -54,17 +57,40 @@ func (s *Server) openLiveCursor(ctx context.Context, stream string, requested da
 	}
 	from := read.LivePosition{Offset: requested.offset, Epoch: live.lastEpoch}
 	if !live.hasOffset {
-		start, err := s.Reader.FindLiveStart(ctx, stream)
+		start, err := s.findLiveStart(ctx, stream, requested.broadcastOffset)
 		if err != nil {
 			return nil, err
 		}
 		from, requested.broadcastOffset = read.LivePosition{Offset: start.Offset, Epoch: start.LiveEpoch}, min(requested.broadcastOffset, start.BroadcastOffset)
 	}
 	cursor, err := s.Reader.OpenLiveRead(ctx, stream, from, requested.broadcastOffset)
-	if err == nil && live.skipsWhenLate {
-		s.Reader.SkipWhenLate(cursor)
+	if err != nil {
+		return nil, err
 	}
-	return cursor, err
+	if live.skipsWhenLate {
+		cursor.SkipWhenLate()
+	}
+	if live.joinDeadline != 0 && !live.hasOffset && s.Reader.GetTime().UnixMilli() > live.joinDeadline {
+		cursor.SkipToNextKeyframe()
+	}
+	return cursor, nil
+}
+
+// findLiveStart returns the end of the broadcast that has broadcastOffset, if another has followed it.
+func (s *Server) findLiveStart(ctx context.Context, stream string, broadcastOffset protocol.Offset) (read.Position, error) {
+	start, err := s.Reader.FindLiveStart(ctx, stream)
+	if err != nil || start.BroadcastOffset <= broadcastOffset {
+		return start, err
+	}
+	snapshot, err := s.Reader.ResolveSnapshot(ctx, stream)
+	if err != nil {
+		return start, err
+	}
+	followed, err := s.Reader.FindBroadcast(ctx, snapshot, broadcastOffset)
+	if followed.End != 0 {
+		start.Offset, start.LiveEpoch = followed.End, 0
+	}
+	return start, err
 }
 
 func (s *Server) openLiveLog(ctx context.Context, stream string, requested dataRange) (*logreader.Cursor, error) {

@@ -77,11 +77,11 @@ func parseDataRange(r *http.Request) (dataRange, error) {
 	if err == nil {
 		parsed.live, err = parseLiveRange(r, parsed)
 	}
+	parsed.acceptsRedirect = parsed.bytes != nil && !parsed.bytes.skipsBytes() && !parsed.hasFrames
 	if parsed.live.isRequested() {
 		parsed.startsAtKeyframe, parsed.bytes = parsed.live.usesLiveLog && !parsed.live.hasOffset, nil
 	}
 	parsed.hasRangeHeader = parsed.bytes != nil
-	parsed.acceptsRedirect = parsed.hasRangeHeader && !parsed.bytes.skipsBytes() && !parsed.hasFrames
 	return parsed, err
 }
 

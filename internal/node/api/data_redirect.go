@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/protocol"
@@ -11,6 +12,10 @@ import (
 
 // broadcastOffsetParameter is protocol.BroadcastOffsetHeader for a client that repeats only its URL.
 const broadcastOffsetParameter = "broadcast_offset"
+
+// joinDeadlineParameter is a time in Unix milliseconds, joinTimeout after the redirect of a live read. A later request is
+// a reconnect, whose client may have a part of the latest GOP, so it starts at the next keyframe.
+const joinDeadlineParameter, joinTimeout = "join_deadline", time.Second
 
 // redirectCacheControl makes ffmpeg keep the target for its reconnects: it reads only s-maxage, which 5.1 needs
 // first. By the other directives, neither a browser nor a CDN reuses the redirect.
@@ -22,6 +27,8 @@ type unfixedURLError struct {
 	offset, broadcastOffset protocol.Offset
 	// endOffset is 0 if the URL keeps its end.
 	endOffset protocol.Offset
+	// joinDeadline replaces offset for a live read.
+	joinDeadline time.Time
 }
 
 func (e unfixedURLError) Error() string {
@@ -30,8 +37,12 @@ func (e unfixedURLError) Error() string {
 
 // checkFixedURL returns an unfixedURLError if a client that accepts a redirect could not resume its URL exactly.
 func (s *Server) checkFixedURL(source dataSource, requested dataRange) error {
-	switch {
+	switch isLive := requested.live.isRequested(); {
 	case !requested.acceptsRedirect || source.isStartPending || source.origin > requested.endOffset:
+		return nil
+	case isLive && requested.follow && requested.live.joinDeadline == 0 && s.hasMinRelease5():
+		return unfixedURLError{broadcastOffset: source.GetBroadcastOffset(), joinDeadline: s.Reader.GetTime().Add(joinTimeout)}
+	case isLive:
 		return nil
 	case requested.follow && requested.broadcastOffset == read.LatestBroadcast && s.hasMinRelease5(): // Release 4 refuses the parameter.
 		return unfixedURLError{offset: source.origin, broadcastOffset: source.GetBroadcastOffset()}
@@ -52,7 +63,11 @@ func writeDataError(w http.ResponseWriter, r *http.Request, err error) {
 	query := r.URL.Query()
 	query.Del("start")
 	query.Del("start_time")
-	query.Set("offset", fmt.Sprint(uint64(fixed.offset)))
+	if fixed.joinDeadline.IsZero() {
+		query.Set("offset", fmt.Sprint(uint64(fixed.offset)))
+	} else {
+		query.Set(joinDeadlineParameter, fmt.Sprint(fixed.joinDeadline.UnixMilli()))
+	}
 	if fixed.broadcastOffset != read.LatestBroadcast {
 		query.Set(broadcastOffsetParameter, fmt.Sprint(uint64(fixed.broadcastOffset)))
 	}

@@ -31,7 +31,8 @@ type Cursor struct {
 	// limit ends the cursor without changing position, so that it still shares its batches.
 	limit     protocol.Offset
 	timeLimit *timeLimit
-	skipper   *lateSkipper
+	// skipper is set for a cursor from OpenLiveRead, which has no limits.
+	skipper *liveSkipper
 	// onClose, if not nil, gets the offset of the next read.
 	onClose func(protocol.Offset)
 }
@@ -70,9 +71,16 @@ func (c *Cursor) StartsAtTimeout() bool { return c.startsAtTimeout }
 // The caller must not modify them. If timeout, which may be nil, fires first, ReadChunks returns no
 // chunks and no error, and the next call continues to wait.
 func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]protocol.Chunk, error) {
-	err := c.WaitForChunks(ctx, timeout)
+	waitForChunks := c.WaitForChunks
+	if c.skipper != nil {
+		waitForChunks = c.waitForLiveChunks
+	}
+	err := waitForChunks(ctx, timeout)
 	if len(c.unread) == 0 {
 		return nil, err
+	}
+	if c.skipper != nil {
+		return c.takeLiveChunks(), nil
 	}
 	isChecked, err := c.applyLimits(ctx, timeout)
 	if !isChecked {
@@ -80,9 +88,6 @@ func (c *Cursor) ReadChunks(ctx context.Context, timeout <-chan time.Time) ([]pr
 	}
 	chunks := c.unread
 	c.unread, c.position.from = nil, min(chunks[len(chunks)-1].End(), c.limit)
-	if c.CanSkip() {
-		chunks = c.advanceLive(chunks)
-	}
 	return chunks, nil
 }
 

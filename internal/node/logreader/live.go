@@ -4,19 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
-	"time"
 
 	"github.com/covey-live/baton/internal/core/lease/record"
 	"github.com/covey-live/baton/internal/core/read"
 	"github.com/covey-live/baton/internal/node/host"
 	"github.com/covey-live/baton/protocol"
-)
-
-const (
-	// A cursor whose chunks are maxLiveDelay old looks for a later keyframe, once per skipInterval. That
-	// delay exceeds a common keyframe interval, which is the age of a new reader's first chunk.
-	maxLiveDelay, skipInterval = 3 * time.Second, time.Second
 )
 
 // batchKind names the method of read.Service that reads a batch.
@@ -51,17 +43,24 @@ func (r *Reader) FindLiveStart(ctx context.Context, stream string) (read.Positio
 	return host.Await(ctx, r.loop, func(done func(read.Position, error)) { r.service.FindLiveStart(stream, done) })
 }
 
-// OpenLiveRead is OpenBroadcastRead for read.Service.FollowLive.
+// OpenLiveRead is OpenBroadcastRead for read.Service.FollowLive. The cursor skips what retention removes.
 func (r *Reader) OpenLiveRead(ctx context.Context, stream string, from read.LivePosition, broadcastOffset protocol.Offset) (*Cursor, error) {
 	cursor, err := r.OpenBroadcastRead(ctx, stream, from.Offset, broadcastOffset)
-	if protocol.GetCode(err) == protocol.CodeBadOffset && from.Epoch != 0 { // The live log may have passed the end of the stream.
-		cursor, err = r.OpenRange(stream, from.Offset, read.NoEnd), nil
+	switch code := protocol.GetCode(err); {
+	case code == protocol.CodeOffsetTrimmed, code == protocol.CodeBadOffset && from.Epoch != 0: // The live log may have passed the end of the stream.
+		cursor = r.OpenRange(stream, from.Offset, read.NoEnd)
 		cursor.position.broadcastOffset = broadcastOffset
-	}
-	if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	cursor.position.kind, cursor.position.epoch = kindFollowLive, from.Epoch
+	cursor.skipper = &liveSkipper{findStart: func(done func(read.Position)) {
+		r.loop.Run(func() { r.service.FindLiveStart(stream, func(start read.Position, _ error) { done(start) }) })
+	}}
+	if protocol.GetCode(err) == protocol.CodeOffsetTrimmed && !cursor.skipTrimmedChunks(ctx) {
+		cursor.Close()
+		return nil, err
+	}
 	return cursor, nil
 }
 
@@ -111,48 +110,3 @@ func (c *Cursor) CanSkip() bool { return c.position.kind != kindReadBatch }
 
 // GetLiveEpoch returns the Epoch of the read.LivePosition of a cursor from OpenLiveRead.
 func (c *Cursor) GetLiveEpoch() protocol.Epoch { return c.position.epoch }
-
-// lateSkipper moves a live cursor that has fallen behind to the latest keyframe.
-type lateSkipper struct {
-	reader    *Reader
-	checkedAt time.Time
-	// starts is not nil while a lookup is pending. The cursor never waits for it.
-	starts chan read.Position
-	// hasSkipped lasts until the next batch is returned.
-	hasSkipped bool
-}
-
-// SkipWhenLate makes cursor, which is from OpenLiveRead, skip what a slow client or a reconnect has left behind.
-func (r *Reader) SkipWhenLate(cursor *Cursor) { cursor.skipper = &lateSkipper{reader: r} }
-
-// advanceLive follows the move of the cursor past chunks, and returns them as the reader gets them.
-func (c *Cursor) advanceLive(chunks []protocol.Chunk) []protocol.Chunk {
-	last, s := chunks[len(chunks)-1], c.skipper
-	c.position.epoch = last.Epoch
-	if s == nil {
-		return chunks
-	}
-	if s.hasSkipped {
-		chunks, s.hasSkipped = slices.Clone(chunks), false
-		chunks[0].Flags |= protocol.FlagDiscontinuity
-	}
-	select {
-	case start := <-s.starts:
-		s.starts = nil
-		if start.Offset > c.position.from && start.BroadcastOffset <= c.position.broadcastOffset && start.RecordEpoch >= last.Epoch { // A later epoch may be another session.
-			c.position.from, c.position.epoch, s.hasSkipped = start.Offset, start.LiveEpoch, true
-		}
-	default:
-		if s.starts == nil && last.Time != 0 && time.Since(time.UnixMilli(last.Time)) > maxLiveDelay && time.Since(s.checkedAt) > skipInterval {
-			s.startLookup(c.position.stream)
-		}
-	}
-	return chunks
-}
-
-// startLookup delivers the zero position after a failure.
-func (s *lateSkipper) startLookup(stream string) {
-	starts := make(chan read.Position, 1)
-	s.starts, s.checkedAt = starts, time.Now()
-	s.reader.loop.Run(func() { s.reader.service.FindLiveStart(stream, func(start read.Position, _ error) { starts <- start }) })
-}
