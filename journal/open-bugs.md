@@ -6,7 +6,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | ID | Symptom | Cause | Test |
 |---|---|---|---|
 | K1601 | An MP4 has the wrong speed after a new sample rate | `track.setFormat` only adds a sample description, which Chromium ignores. | None |
-| K1607 | An output that joins after parameter sets that were sent once has no video | A `Demuxer` has only the sets since its first chunk. | None |
+| K1607 | An SRT, RTMP or MP4 output that joins after parameter sets that were sent once has no video | A `Demuxer` has only the sets since its first chunk. `live.m3u8` gives it `EarlierSets`, and the others do not. | None |
 | K1608 | An odd or damaged SPS is refused | `Formats.EncodeInit` and `flv.encodeConfiguration` let a strict library parse the whole SPS, and its error ends the output. | `mp4.TestKnownIssueOneDamagedSPSCostsOnlyItsGroup`, `mp4.TestKnownIssueSPSThatEndsWithinItsVUIIsAccepted` |
 | K1609 | Anamorphic video is distorted | `Formats.EncodeInit` writes no `pasp` box, and the coded size into `tkhd`. | `mp4.TestKnownIssueInitializationSegmentHasTheAspectRatio` |
 | K1610 | MP4 omits AAC with a program config element | `parseADTSHeader` does not read the element, so `mp4.CheckFrame` finds no channels. | `mp4.TestKnownIssueFileKeepsAACWithAProgramConfigElement` |

@@ -18,4 +18,7 @@ The server offers no extended CONNECT, so a browser opens its WebSocket with HTT
 **Tests.** `TestEachHTTP2RequestCountsAsAConnection`, `TestWriteDeadlineOfHTTP2EndsOnlyABlockedWrite`, `TestTruncatedHTTP2ReplyIsReset`, `TestConnectionIsNotEvictedWhileAStreamIsActive`.
 The tester's script uses `baton dev`, which has no TLS. In a copy with TLS on the node, all 12 players were 1.5 to 1.8 s behind, and a WebSocket opened from the same page.
 
+**Without TLS** a browser has no HTTP/2, and the unchanged script still fails. It fails by more since parts [wait for their audio](../live-playlist-from-the-log.md), probably because a reload then holds its connection
+for 0.35 s instead of 0.2 s: in one pair of runs on a busy host the players were 5 to 10 s behind, against 2 to 7 s. Only an early reply to a blocking reload would avoid that, which is K1618.
+
 **Cost.** A browser repeats a failed request on the same connection until it finds that dead. Behind a TCP load balancer with one URL, it may thus leave a silent node later than with HTTP/1.1. That was not measured.
