@@ -1,0 +1,42 @@
+# A congestion window for the SRT sender
+
+## Problem
+
+The sender stopped only while a packet stayed unacknowledged beyond the latency. libsrt gives up a late packet and acknowledges it, so on a link below the bitrate
+the sender kept overflowing the queue, and nearly every picture was damaged (K1645). The receiver's own settings decide that drop; the handshake cannot turn it off.
+
+A packet's timestamp is the time at which it is sent. Frames that wait in the feed are therefore never late, and the feed skips whole ones after 3 s. The sender must only keep
+in flight what the path delivers in time. Unlike TCP, it must not slow down for the random loss that SRT is chosen for.
+
+## Options
+
+The numbers are from a model of libsrt in virtual time (`congestion_test.go`): packets given up in one minute of 3 Mbit/s on slow links, and the worst delay before the sender on fast ones.
+
+| Option | Result |
+|---|---|
+| Shrink the window when a packet takes over a third of the latency | Enough for queues of a round trip or more. With a queue of 20 ms and a round trip of 50 ms, libsrt still had 145 of 224 pictures damaged. |
+| Also pace the window over a round trip | 152 of 443 on that link. |
+| Also repeat the last packet at a loss report | A stalled window hides the loss of its tail. Drops fell from 21 to 5, and from 45 to 13. |
+| Shrink at twice the usual loss rate | That rate follows the sender's own overflows: up to 270 drops. Learning it only after reductions made a link with 15% random loss 4 to 50 s late. |
+| Shrink at a loss rate that the retransmissions within the latency cannot repair | Chosen, with 1 in 1,000 left. With 1 in 10,000, a link with 5% loss and a latency of four round trips was 7 s late. |
+| Let a retransmitted packet take 80% of the latency, without a limit on its queueing | 149 drops on the plainest link, since every acknowledgement of a full queue waits for such a packet. |
+
+A limit on the queueing delay alone was not tried: it would yield to any TCP flow that shares the link.
+
+## Result
+
+Damaged and decoded pictures of 3 Mbit/s for 30 s, through a relay to libsrt, in single runs on a busy host.
+
+| Mbit/s, queue, round trip, loss, latency | Reader, 0.4 | Reader | Target, 0.4 | Target |
+|---|---|---|---|---|
+MATRIX
+
+`baton forward` now dials with its own handshake and uses the same sender, since gosrt's drops late packets. It was tried with libsrt, ffmpeg, GStreamer and MediaMTX, with
+passphrases, IPv6 and a small MSS.
+
+## Cost
+
+- A connection starts with 4 packets. A stream of 12 Mbit/s is up to 2.6 s late at first over a round trip of 300 ms, so a faster one may skip once.
+- With 30 readers of 6 Mbit/s, a node took 0.148, 0.158 and 0.157 cores, and 0.147, 0.151 and 0.152 with 0.4. The delay from camera to picture stayed at 0.24 s.
+- A target's options for FEC, key refresh and bandwidth have no effect, and a listener needs libsrt 1.3 or later.
+- A queue shorter than the round trip, and a sudden drop of the capacity, still damage some pictures ([K1920](bugs/k1920-srt-on-a-short-queue.md)).
