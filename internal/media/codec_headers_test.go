@@ -350,6 +350,26 @@ func TestAACThatRTMPIngestStoresAsLATMIsCarried(t *testing.T) {
 	require.Equal(t, []any{encodeLATM(mpegts.EncodeSilentAAC(7)), 1024}, []any{silence, sampleCount})
 }
 
+func TestNoDamageToAnAudioHeaderChangesTheFormat(t *testing.T) {
+	testenv.SkipSlowTest(t)
+	for _, options := range []string{"mp2 -b:a 64k", "libmp3lame -b:a 64k", "aac", "aac -ch_layout 2.1 -b:a 64k"} {
+		data := encodeClip(t, "-vn -t 2 -c:a "+options)
+		original := mediatest.Demultiplex(t, mediatest.SplitLog(t, data)...)
+		// The headers that no transport packet splits include the first, the last and others of a PES packet.
+		for index := 1; index < 30; index++ {
+			frame := original[index]
+			offset := bytes.Index(data, frame.Units[0][:24]) - map[bool]int{true: mpegts.ADTSHeaderBytes}[frame.Format.Codec == mpegts.AAC]
+			for bitIndex := 8; bitIndex < 32 && offset > 0 && data[offset] == 0xff; bitIndex++ {
+				damaged := slices.Clone(data)
+				damaged[offset+bitIndex/8] ^= 0x80 >> (bitIndex % 8)
+				frames := mediatest.Demultiplex(t, protocol.NewChunk(0, damaged))
+				require.Equal(t, original[len(original)-1].Units, frames[len(frames)-1].Units)
+				require.False(t, slices.ContainsFunc(frames, func(next demux.Frame) bool { return next.Format != frames[0].Format }), "%s with frame_index=%d and bit_index=%d", options, index, bitIndex)
+			}
+		}
+	}
+}
+
 func TestAudioPacketOfAnUnknownFormStaysWhole(t *testing.T) {
 	var damaged []byte
 	data := mediatest.EditFrames(t, encodeClip(t, x264Options+"-t 1 -c:a eac3"), demux.FirstAudioTrack, func(index int, payload *mpegts.Payload) {

@@ -42,11 +42,36 @@ type audioHeader struct {
 	unit []byte
 }
 
+// matchesHeader reports whether f is the format of an audioHeader, which lacks a ProgramConfig and its channels.
+func (f *Format) matchesHeader(other *Format) bool {
+	return f.Codec == other.Codec && f.SampleRate == other.SampleRate && f.AAC.Type == other.AAC.Type && f.AAC.ChannelConfig == other.AAC.ChannelConfig &&
+		f.Record == other.Record && (f.ChannelCount == other.ChannelCount || other.ChannelCount == 0)
+}
+
+// confirmHeader returns header unless it is likely to be damaged, or to be other data after a loss: it has a new format, which the
+// next frame lacks. A PES packet of one frame needs no confirmation, nor does the first frame of a track if it starts or ends one.
+func (t *track) confirmHeader(data []byte, parseHeader func([]byte) audioHeader) audioHeader {
+	header := parseHeader(data)
+	if header.frameBytes == 0 || header.frameBytes > len(data) || (t.format != nil && t.format.matchesHeader(&header.format)) {
+		return header
+	}
+	rest, startsPacket := data[header.frameBytes:], len(data) >= len(t.pes.data)
+	isConfirmed := t.format == nil && startsPacket
+	if len(rest) == 0 {
+		isConfirmed = t.format == nil || startsPacket
+	} else if next := parseHeader(rest); next.format.matchesHeader(&header.format) || (next.frameBytes > 0 && next.sampleCount == 0) {
+		isConfirmed = true // The packet may end within that header.
+	}
+	if !isConfirmed {
+		return audioHeader{}
+	}
+	return header
+}
+
 // setAudioContent gives frame its Format, Units and a copy of data, which header describes.
 func (t *track) setAudioContent(frame *Frame, header audioHeader, data []byte) {
 	format := &header.format
-	if t.format == nil || t.format.Codec != format.Codec || t.format.SampleRate != format.SampleRate || t.format.AAC.Type != format.AAC.Type ||
-		t.format.AAC.ChannelConfig != format.AAC.ChannelConfig || t.format.Record != format.Record || (t.format.ChannelCount != format.ChannelCount && format.ChannelCount > 0) {
+	if t.format == nil || !t.format.matchesHeader(format) {
 		t.format = new(*format)
 	}
 	unitBytes := len(data) - header.headerBytes
@@ -80,11 +105,11 @@ func (t *track) normalizeProgramConfig(frame mpegts.ADTSFrame) (data []byte, uni
 func (t *track) selectAudioParser() func([]byte) audioHeader {
 	switch codec := t.entry.Codec; {
 	case codec == mpegts.AAC:
-		return parseADTSHeader
+		return func(data []byte) audioHeader { return t.confirmHeader(data, parseADTSHeader) }
 	case codec == mpegts.Opus && t.entry.GetOpusChannelCount() > 0:
 		return t.parseOpusHeader
 	case codec.IsMPEGAudio():
-		return parseMPEGAudioHeader
+		return func(data []byte) audioHeader { return t.confirmHeader(data, parseMPEGAudioHeader) }
 	case codec == mpegts.LATM:
 		return t.selectAlignedParser(parseLATMHeader)
 	case codec == mpegts.AC3:
