@@ -22,7 +22,7 @@ frames now pass to SRT, and the other outputs start at the next valid keyframe.
 
 ffmpeg writes it into its first ADTS frame only. Direct ingest now repeats it in each PES packet, which takes one more transport packet, and shifts the continuity
 counters. Keeping the counters, as for parameter sets, takes 16 packets, which would double ffmpeg's audio. The demultiplexer adds the element to each frame for SRT, and
-removes it for the containers that have it in their header. A pipe is stored unchanged, so [K1611](bugs/k1611-late-reader-of-surround-aac.md) remains there.
+removes it for the containers that have it in their header. A pipe is stored unchanged, so a node [searches the start of its timeline](bugs/k1611-late-reader-of-surround-aac.md).
 
 ## Which audio each output carries
 

@@ -410,7 +410,7 @@ func TestOutputThatJoinsLateHasAACWithAProgramConfigElement(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOutputThatJoinsAPipeLateHasAACWithAProgramConfigElement(t *testing.T) {
+func TestKnownIssueClientThatJoinsAPipeLateHasAACWithAProgramConfigElement(t *testing.T) {
 	const message = "the count of tracks"
 	knownissue.ExpectFailure(t, "K1611", message)
 	chunks := mediatest.SplitLog(t, mediatest.Samples["aac-program-config"].Encode(t))

@@ -6,9 +6,11 @@
 
 **Fix.** Direct ingest and the agent's listener [repeat it in each PES packet](../codec-headers.md), which also repairs later HLS segments.
 
-**Still open** for a pipe, a file or a library, whose bytes are stored unchanged. An output would have to read the start of the session. RTMP, MP4 and `live.m3u8` name the omitted track.
+For a pipe, a file or a library, whose bytes are stored unchanged, a node's outputs find it with [the search for parameter sets](k1607-pictures-across-pes-packets.md).
 
-**Tests.** `TestOutputThatJoinsLateHasAACWithAProgramConfigElement`, `FuzzProgramConfigRepeater`, and `TestKnownIssueOutputThatJoinsAPipeLateHasAACWithAProgramConfigElement`.
+**Still open** for such input in `baton read --format mp4` and `baton forward`, which have no such search and name the omitted track, and in the later segments of HLS.
+
+**Tests.** `TestOutputsJoinAfterAProgramConfigElementThatWasSentOnce`, `TestOutputThatJoinsLateHasAACWithAProgramConfigElement`, `FuzzProgramConfigRepeater`, and `TestKnownIssueClientThatJoinsAPipeLateHasAACWithAProgramConfigElement`.
 `TestEverySampleIsServedFrameForFrame` required the input's audio bytes from direct ingest. For this sample it now requires equal decoded audio, the stored bytes in HLS, and a late join.
 
 **Cost.** 188 bytes for each audio PES packet of such a track.

@@ -45,6 +45,9 @@ func (d *Demuxer) parseAudio(t *track, whole Frame) error {
 		}
 		frame, rate := whole, int64(header.format.SampleRate)
 		t.setAudioContent(&frame, header, data[:header.frameBytes])
+		if !t.format.IsDescribed() && d.adoptEarlierProgramConfig(t) {
+			t.setAudioContent(&frame, header, data[:header.frameBytes])
+		}
 		frame.DecodeTicks += int64(sampleCount) * mpegts.ClockRate / rate
 		frame.PresentationTicks, frame.DurationTicks = frame.DecodeTicks, int64(header.sampleCount)*mpegts.ClockRate/rate
 		d.queueFrame(t, frame)

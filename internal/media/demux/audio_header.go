@@ -102,6 +102,17 @@ func (t *track) normalizeProgramConfig(frame mpegts.ADTSFrame) (data []byte, uni
 	return frame, cmp.Or(len(blocks)-len(config), len(blocks))
 }
 
+// adoptEarlierProgramConfig reports whether the format of t, which lacked its element, has one now.
+func (d *Demuxer) adoptEarlierProgramConfig(t *track) bool {
+	if d.FindSets == nil || d.markCount == 0 || t.hasSearchedSets || t.index != FirstAudioTrack {
+		return false
+	}
+	sets, err := d.FindSets(mpegts.AAC, d.markOffset)
+	d.setError(err)
+	t.hasSearchedSets, t.format = true, t.format.WithProgramConfig(sets.GetProgramConfig())
+	return t.format.IsDescribed()
+}
+
 func (t *track) selectAudioParser() func([]byte) audioHeader {
 	switch codec := t.entry.Codec; {
 	case codec == mpegts.AAC:

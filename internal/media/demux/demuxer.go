@@ -45,7 +45,8 @@ type FindSetsFunc func(codec mpegts.Codec, offset protocol.Offset) (mpegts.Param
 type Demuxer struct {
 	// WaitsForNextPicture is for a file. A picture then never ends with its chunk, which a muxer may do only at times.
 	WaitsForNextPicture bool
-	// FindSets, if not nil, is called at most once per video track, for a keyframe whose parameter sets precede the input.
+	// FindSets, if not nil, is called at most once per video track, for a keyframe whose parameter sets precede the input,
+	// and once per first audio track, for AAC whose mpegts.ProgramConfig does.
 	FindSets FindSetsFunc
 
 	// visit is that of the current call.

@@ -70,10 +70,22 @@ func (s *playlistSource) listRecentSegments() (segments []RecentSegment, duratio
 }
 
 // FindEarlierSets returns the parameter sets that index.m3u8 adds to the keyframe of the segment at offset. The caller must not modify them.
+// For AAC, it returns the program config element of the first audio track. Without that an output still has video, so an unavailable one is no error.
 func (s *Service) FindEarlierSets(ctx context.Context, stream string, codec mpegts.Codec, offset protocol.Offset) (mpegts.ParameterSets, error) {
 	l := s.newLookup(ctx, byteRange{stream, offset, offset})
-	sets := l.findParameterSets(offset, codec)
-	return sets, l.err
+	if codec != mpegts.AAC {
+		sets := l.findParameterSets(offset, codec)
+		return sets, l.err
+	}
+	var config mpegts.ProgramConfig
+	l.searchEarlierSegments(offset, func(earlier *frameSummary, _ bool) bool {
+		config = earlier.programConfig
+		return config != ""
+	})
+	if protocol.GetCode(l.err) == protocol.CodeUnavailable {
+		return nil, nil
+	}
+	return config.ToSets(), l.err
 }
 
 // FindEarlierAudio returns the range of an earlier segment with the audio track that the segment at offset lacks.

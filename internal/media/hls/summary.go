@@ -87,6 +87,8 @@ type frameSummary struct {
 	resumedAudio    trackSummary
 	audioFormat     mpegts.AudioFormat
 	startsWithAudio bool
+	// programConfig is that of the frame with audioFormat.
+	programConfig mpegts.ProgramConfig
 	// These are of the video. firstCompleteKeyframe has all its parameter sets.
 	firstFrame, firstKeyframe, firstCompleteKeyframe locatedFrame
 	// finalSets merges the parameter sets of all frames.
@@ -138,6 +140,9 @@ func summarizeFrames(source chunkSource, program *mpegts.Program) (*frameSummary
 			data := result.audio.addPacket(&audioClock, packet)
 			if result.audioFormat == (mpegts.AudioFormat{}) {
 				result.audioFormat = mpegts.ParseAudioFormat(data)
+				if result.audioFormat != (mpegts.AudioFormat{}) && len(data) > mpegts.ADTSHeaderBytes {
+					result.programConfig = mpegts.ParseProgramConfig(mpegts.ADTSFrame(data).GetBlocks())
+				}
 			}
 		case result.video.PID:
 			result.video.addPacket(&videoClock, packet)

@@ -91,19 +91,27 @@ func ScanFile(chunks Chunks, readChunk ChunkReader, findSets demux.FindSetsFunc,
 	return f, nil
 }
 
-// memoizeSets makes only the first search, whose result both reads get.
+// memoizeSets makes only the first search for each track, whose result both reads get.
 func (f *File) memoizeSets(findSets demux.FindSetsFunc) demux.FindSetsFunc {
-	var firstOffset protocol.Offset
-	var firstSets mpegts.ParameterSets
+	type search struct {
+		offset protocol.Offset
+		sets   mpegts.ParameterSets
+	}
+	searchesByIsVideo := map[bool]search{}
 	return func(codec mpegts.Codec, offset protocol.Offset) (_ mpegts.ParameterSets, err error) {
-		if !f.NeedsEarlierSets {
-			f.NeedsEarlierSets, firstOffset = true, offset
-			firstSets, err = findSets(codec, offset)
-		}
-		if offset != firstOffset {
+		if f.isThumbnail && !codec.IsVideo {
 			return nil, nil
 		}
-		return firstSets, err
+		first, found := searchesByIsVideo[codec.IsVideo]
+		if !found {
+			first.offset = offset
+			first.sets, err = findSets(codec, offset)
+			f.NeedsEarlierSets, searchesByIsVideo[codec.IsVideo] = true, first
+		}
+		if offset != first.offset {
+			return nil, nil
+		}
+		return first.sets, err
 	}
 }
 

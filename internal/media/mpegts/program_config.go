@@ -6,6 +6,8 @@ import "github.com/covey-live/baton/internal/media/bitstream"
 // It gives the channels of a track whose channel configuration is 0. The empty value is none.
 type ProgramConfig string
 
+const programConfigKey = parameterSetKey(NALOther) << 8
+
 // channelElement is a syntactic element with audio, and its instance tag.
 type channelElement struct{ id, tag int }
 
@@ -34,6 +36,12 @@ func ReadProgramConfig(fields *bitstream.Reader) ProgramConfig {
 
 // WriteFields is the inverse of ReadProgramConfig.
 func (c ProgramConfig) WriteFields(record *bitstream.Writer) { c.copyFields(record) }
+
+// ToSets returns c as the only parameter set of AAC, for the search that finds those of video.
+func (c ProgramConfig) ToSets() ParameterSets { return ParameterSets{programConfigKey: string(c)} }
+
+// GetProgramConfig is the inverse of ToSets.
+func (s ParameterSets) GetProgramConfig() ProgramConfig { return ProgramConfig(s[programConfigKey]) }
 
 // CountChannels returns 0 for the empty value.
 func (c ProgramConfig) CountChannels() (count int) {
