@@ -29,7 +29,17 @@ Damaged and decoded pictures of 3 Mbit/s for 30 s, through a relay to libsrt, in
 
 | Mbit/s, queue, round trip, loss, latency | Reader, 0.4 | Reader | Target, 0.4 | Target |
 |---|---|---|---|---|
-MATRIX
+| 2, 100 ms, 2 ms, 0%, 400 ms | 322 of 328 | 0 of 530 | 296 of 302 | 0 of 530 |
+| 2, 1000 ms, 2 ms, 0%, 120 ms | 277 of 317 | 0 of 540 | 359 of 374 | 0 of 562 |
+| 2, 150 ms, 100 ms, 0%, 400 ms | 289 of 301 | 0 of 519 | 257 of 259 | 0 of 540 |
+| 1, 300 ms, 40 ms, 1%, 1000 ms | 150 of 156 | 0 of 327 | 170 of 173 | 0 of 290 |
+| 0.5, 100 ms, 20 ms, 0%, 200 ms | 100 of 100 | 0 of 182 | 101 of 101 | 0 of 183 |
+| 3.8, 100 ms, 40 ms, 0%, 200 ms | 552 of 582 | 0 of 840 | 543 of 571 | 0 of 900 |
+| 2, 20 ms, 50 ms, 0%, 200 ms | 170 of 170 | 0 of 463 | 160 of 160 | 48 of 442 |
+| 2, 10 ms, 100 ms, 0%, 400 ms | 138 of 138 | 75 of 399 | 152 of 152 | 61 of 374 |
+| 50, 100 ms, 100 ms, 5%, 400 ms | 14 of 840 | 0 of 840 | 0 of 900 | 0 of 900 |
+| 50, 100 ms, 20 ms, 15%, 400 ms | 0 of 840 | 0 of 840 | 0 of 900 | 0 of 900 |
+| 20 and then 2, 100 ms, 20 ms, 0%, 400 ms | 162 of 535 | 34 of 694 | 124 of 562 | 34 of 786 |
 
 `baton forward` now dials with its own handshake and uses the same sender, since gosrt's drops late packets. It was tried with libsrt, ffmpeg, GStreamer and MediaMTX, with
 passphrases, IPv6 and a small MSS.
