@@ -106,6 +106,8 @@ and [where a storm's time goes](storm-time.md).
 - [`live.m3u8` as a function of the log](live-playlist-from-the-log.md)
 - [One demultiplexer for all outputs](output-frames.md)
 - [Sending SRT and RTMP](output-senders.md)
+- [A congestion window for the SRT sender](srt-congestion.md)
+- [Codec headers in the outputs](codec-headers.md)
 - [MP4 files in bounded memory](mp4-files.md)
 - [The status page](status-page.md)
 - [Budgets of the outputs](output-budgets.md)

@@ -7,19 +7,11 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 |---|---|---|---|
 | K1601 | An MP4 has the wrong speed after a new sample rate | `track.setFormat` only adds a sample description, which Chromium ignores. | None |
 | K1607 | An SRT, RTMP or MP4 output that joins after parameter sets that were sent once has no video | A `Demuxer` has only the sets since its first chunk. `live.m3u8` gives it `EarlierSets`, and the others do not. | None |
-| K1608 | An odd or damaged SPS is refused | `Formats.EncodeInit` and `flv.encodeConfiguration` let a strict library parse the whole SPS, and its error ends the output. | `mp4.TestKnownIssueOneDamagedSPSCostsOnlyItsGroup`, `mp4.TestKnownIssueSPSThatEndsWithinItsVUIIsAccepted` |
-| K1609 | Anamorphic video is distorted | `Formats.EncodeInit` writes no `pasp` box, and the coded size into `tkhd`. | `mp4.TestKnownIssueInitializationSegmentHasTheAspectRatio` |
-| K1610 | MP4 omits AAC with a program config element | `parseADTSHeader` does not read the element, so `mp4.CheckFrame` finds no channels. | `mp4.TestKnownIssueFileKeepsAACWithAProgramConfigElement` |
-| K1611 | A late reader loses such AAC | ffmpeg sends the element once, and MPEG-TS ingest does not repeat it. | `rtmp.TestKnownIssueLateReaderGetsAACWithAProgramConfigElement` |
-| K1612 | MP2 audio is silently omitted | `mp4.CheckFrame` carries only AAC and Opus, and no reply names an omitted track. | `mp4.TestKnownIssueFileKeepsMP2` |
-| K1613 | The RTMP output's Opus header is big-endian | `flv.encodeConfiguration` uses mediacommon's `IDHeader.Marshal`. | `rtmp.TestKnownIssueOpusHeaderIsLittleEndian` |
+| K1611 | A late reader loses AAC with a program config element | ffmpeg sends the element once, only direct ingest repeats it, and [only a node searches for it](bugs/k1611-late-reader-of-surround-aac.md). | `media.TestKnownIssueClientThatJoinsAPipeLateHasAACWithAProgramConfigElement` |
 | K1940 | A pause of the video after an open or large GOP stalls `live.m3u8` | `pictureGroup` can repeat only the pictures since an IDR frame, up to 4 MiB. | `llhls.TestKnownIssuePauseAfterAnOpenGOPIsFilled` |
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
-| K1627 | `baton forward` splits URLs wrongly | `splitStreamKey` splits the decoded path and appends the query, where ffmpeg splits the text. | `rtmp.TestKnownIssueTargetURLIsSplitAsByFFmpeg` |
-| K1628 | `baton forward` succeeds without delivery | `sender.sendFrames` sets `hasConnected` at `NetStream.Publish.Start`, and `explainEnd` then ignores every failure. | `forward.TestKnownIssueRunFailsIfATargetRefusesAllMedia` |
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
-| K1645 | A slow SRT reader gets damaged pictures | libsrt acknowledges the packets that it gives up, so `sender.hasCapacity` never blocks. | None |
-| K1646 | A stalled SRT reader stays connected | `sender.handleReplies` resets its timeout at any packet. | `srt.TestKnownIssueReaderThatAcceptsNothingIsDisconnected` |
+| K1920 | SRT on a slow link with a short queue loses some packets | [The queue overflows before it shows a delay](bugs/k1920-srt-on-a-short-queue.md). | `srt.TestKnownIssueSlowLinkWithAShortQueueLosesNoPacket` |
 | K1654 | `--max-backlog` stays on policed QUIC | `Scheduler.compareTransports` needs a lag of 1.5 s, and does not count blocked writes. | None |
 | K1655 | QUIC takes a longer route for a queue | `sampler.baseRoundTrip` keeps its minimum for 2 to 4 minutes. | `ratecontrol.TestKnownIssueLongerRouteOfAnIdleLinkIsNoQueue` |
 | K1656 | A recovered modem keeps its faded rate | Nothing probes an unused path, or expires `Controller.bytesPerSecond`. | None |
