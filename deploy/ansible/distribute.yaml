@@ -12,4 +12,4 @@
     - import_tasks: tasks/inspect.yaml
     - import_tasks: tasks/copy-files.yaml
     - name: Install the files, and reload the node
-      ansible.builtin.script: install-node.sh distribute
+      ansible.builtin.script: {cmd: install-node.sh distribute, executable: sh}

@@ -16,7 +16,7 @@
         - import_tasks: tasks/copy-package.yaml
         - import_tasks: tasks/copy-files.yaml
         - name: Install the package and the files, and start the node
-          ansible.builtin.script: install-node.sh install
+          ansible.builtin.script: {cmd: install-node.sh install, executable: sh}
     # With that file, a later installation on an erased disk could create a second cluster.
     - name: Delete the bootstrap file, which the node now has
       ansible.builtin.file: {path: "{{ node_path }}/bootstrap", state: absent}

@@ -15,7 +15,7 @@
     - import_tasks: tasks/inspect.yaml
     - import_tasks: tasks/copy-package.yaml
     - name: Check the configuration with the package's executable
-      ansible.builtin.script: check-package.sh
+      ansible.builtin.script: {cmd: check-package.sh, executable: sh}
       register: package_check
       changed_when: false
     - name: List the sites with an outdated node
@@ -23,7 +23,7 @@
         outdated_sites: "{{ groups.baton | map('extract', hostvars) | selectattr('package_check.stdout', 'search', 'outdated\\s*$') | map(attribute='node_site') | unique(case_sensitive=true) | list }}"
       run_once: true
     - name: Upgrade each site
-      ansible.builtin.include_tasks: tasks/restart-site.yaml
+      ansible.builtin.include_tasks: tasks/upgrade-site.yaml
       loop: "{{ outdated_sites }}"
       loop_control: {loop_var: site}
     - import_tasks: tasks/wait-until-ready.yaml

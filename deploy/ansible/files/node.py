@@ -3,6 +3,7 @@ import argparse
 import base64
 import contextlib
 import glob
+import hashlib
 import http.client
 import json
 import os
@@ -30,7 +31,9 @@ def print_installation(_):
     files = {}
     for name in PUBLIC_FILE_NAMES:
         with contextlib.suppress(FileNotFoundError), open(f"{CONFIG_DIRECTORY}/{name}", "rb") as file:
-            files[name] = base64.b64encode(file.read()).decode()
+            content = file.read()
+            # The map of 600 nodes has 80 KB, which Ansible would keep and parse for each host.
+            files[name] = base64.b64encode(hashlib.sha256(content).digest() if name == "initial-map.yaml" else content).decode()
     is_enabled = os.path.lexists("/etc/systemd/system/multi-user.target.wants/baton.service")
     print(json.dumps({"files": files, "is_enabled": is_enabled, "is_running": get_main_pid() != 0}))
 

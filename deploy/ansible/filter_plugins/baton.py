@@ -1,6 +1,8 @@
 """The filters of Baton's playbooks. Each refuses an input that it cannot interpret."""
 import base64
+import hashlib
 import re
+import shlex
 
 import yaml
 from ansible.errors import AnsibleFilterError
@@ -61,7 +63,7 @@ def find_cluster_conflict(files, node_path):
             return f"{node_path} has another cluster-id than this node. {advice}"
     elif not set(list_certificates(files["ca.crt"])) & set(list_certificates(read_file("ca.crt"))):  # 0.1 and 0.2 installed no cluster-id.
         return f"{node_path} has another CA than this node. {advice}"
-    if yaml.safe_load(files["initial-map.yaml"]) != yaml.safe_load(read_file("initial-map.yaml")):
+    if files["initial-map.yaml"] != hashlib.sha256(read_file("initial-map.yaml")).digest():
         return f"{node_path} has another initial-map.yaml than this node. Restore the original, which the node has in /etc/baton."
     return ""
 
@@ -79,14 +81,13 @@ def find_conflict(installation, node_name, node_path):
             f"once {installed_name} is removed, stopped and erased, delete /etc/baton on the host.")
 
 
-def get_setting(installation, key, default):
-    """Returns the value of a dotted key in the host's baton.yaml."""
-    value = yaml.safe_load(decode_files(installation)["baton.yaml"])
-    for name in key.split("."):
-        value = (value or {}).get(name)
-    return value or default
+def format_settings(installation):
+    """Returns the options of node.py that come from the host's baton.yaml."""
+    settings = yaml.safe_load(decode_files(installation)["baton.yaml"]) or {}
+    listen = (settings.get("client") or {}).get("listen") or ":7443"
+    return shlex.join(["--listen", listen, "--data-directory", settings.get("data_directory") or "/var/lib/baton"])
 
 
 class FilterModule:
     def filters(self):
-        return {function.__name__: function for function in (list_nodes, find_conflict, get_setting)}
+        return {function.__name__: function for function in (list_nodes, find_conflict, format_settings)}

@@ -5,8 +5,7 @@ package_path: "{{ [lookup('env', 'PWD'), baton_package | default('baton.deb')] |
 # A terminal may put sudo's warnings before the output of a script.
 installation: "{{ inspection.stdout_lines[-1] | from_json }}"
 node_options: >-
-  --listen {{ installation | get_setting('client.listen', ':7443') | quote }}
-  --data-directory {{ installation | get_setting('data_directory', '/var/lib/baton') | quote }}
+  {{ installation | format_settings }}
   --timeout {{ baton_ready_timeout | default(300) | quote }}
   {{ '--accept-full-disks' if accepts_full_disks | default(false) else '' }}
 

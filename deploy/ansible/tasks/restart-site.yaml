@@ -1,7 +1,4 @@
 # Runs on all hosts for each site. It restarts the nodes of that site that are outdated.
-- name: Install the package in {{ site }}
-  ansible.builtin.script: install-package.sh
-  when: is_upgrade and has_every_host and node_site == site and is_outdated
 # Nothing may come between this task and the next: it is the last contact with every host before a site stops.
 - name: Check every node before the restart of {{ site }}
   ansible.builtin.script:
@@ -10,4 +7,4 @@
   changed_when: false
 - name: Restart {{ site }}, and wait until it is ready
   ansible.builtin.script: {cmd: "node.py restart {{ node_options }}", executable: python3}
-  when: has_every_host and node_site == site and is_outdated
+  when: node_site == site and is_outdated and has_every_host
