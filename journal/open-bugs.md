@@ -17,7 +17,6 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1656 | A recovered modem keeps its faded rate | Nothing probes an unused path, or expires `Controller.bytesPerSecond`. | None |
 | K1657 | A blocked live log blocks its stream's requests | Fencing a live log also recovers its end. | None |
 | K1658 | A wrong clock cuts a node off | Peers' certificates are checked by the node's own clock. | None |
-| K1659 | `drain` waits for a dead node | The plan of shard moves does not avoid unreachable nodes. | None |
 | K1660 | A session that was closed as new gets `overloaded` | Otherwise [an overload would not end](bugs/k1660-closed-session-is-new.md). | None |
 | K1661 | A competing resume takes over 2 s | Rival proposals preempt each other, and each retry backs off. | None |
 | K1662 | A read by time is slow during handoffs | Its lookups are sequential. | None |

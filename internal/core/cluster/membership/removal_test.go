@@ -86,3 +86,32 @@ func TestProgressNamesTheNodesThatTakeNoCopies(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	require.Equal(t, listIDs("bc"), c.getProgress("a/1").FullNodes)
 }
+
+func TestRemovalAvoidsADeadNodeThatWouldGetItsShards(t *testing.T) {
+	t.Parallel()
+	for _, siteCount := range []int{5, 6, 7} {
+		c := newCluster(t, 1, siteCount)
+		c.crashNodes("b")
+		require.NoError(t, c.changeNodes("c/1", testNode.DrainNodes, "a"))
+		load := c.startTakeovers(50, 50*time.Millisecond)
+		require.NoError(t, c.changeNodes("c/1", testNode.RemoveNodes, "a"))
+		c.waitUntil(func() bool { return c.getMap("c/1").IsLost("a/1") })
+		c.startNodes("b")
+		c.waitUntilBalanced("c/1")
+		load.checkHistory()
+	}
+}
+
+func TestDrainAwaitsADeadNodeWithoutThreeOtherSites(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4)
+	c.crashNodes("b")
+	require.NoError(t, c.changeNodes("c/1", testNode.DrainNodes, "a"))
+	c.RunFor(30 * time.Second)
+	require.Equal(t, listIDs("b"), c.getProgress("c/1").AwaitedNodes)
+	for _, shard := range c.getMap("c/1").Shards {
+		require.Len(t, shard.Group.Members, 3)
+	}
+	c.startNodes("b")
+	c.waitUntilBalanced("c/1")
+}

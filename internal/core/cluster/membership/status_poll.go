@@ -49,6 +49,8 @@ type statusPoll struct {
 	clusterMap *topology.Map
 	replies    map[topology.NodeID]*statusReply
 	boots      map[topology.NodeID]topology.BootID
+	// moveTargets is the result of listMoveTargets for which the poll asked for prefetches.
+	moveTargets [][]topology.NodeID
 	// unresponsiveNodes did not reply.
 	unresponsiveNodes []topology.NodeID
 }
@@ -101,7 +103,7 @@ func (s *Service) needsMove(clusterMap *topology.Map, shardIndex int) bool {
 }
 
 // listPrefetchShards returns an entry for this node and for each current or planned acceptor.
-func (s *Service) listPrefetchShards(clusterMap *topology.Map) map[topology.NodeID][]int {
+func (s *Service) listPrefetchShards(clusterMap *topology.Map, moveTargets [][]topology.NodeID) map[topology.NodeID][]int {
 	shardIndexes := map[topology.NodeID][]int{s.env.Self: nil}
 	for _, shard := range clusterMap.Shards {
 		for _, node := range shard.Group.Members {
@@ -110,22 +112,21 @@ func (s *Service) listPrefetchShards(clusterMap *topology.Map) map[topology.Node
 			}
 		}
 	}
-	for shardIndex := range clusterMap.Shards {
-		if s.needsMove(clusterMap, shardIndex) {
-			for _, node := range s.getPlannedMembers(clusterMap, shardIndex) {
-				shardIndexes[node] = append(shardIndexes[node], shardIndex)
-			}
+	for shardIndex, members := range moveTargets {
+		for _, node := range members {
+			shardIndexes[node] = append(shardIndexes[node], shardIndex)
 		}
 	}
 	return shardIndexes
 }
 
 func (s *Service) pollStatus(countsSegments bool, done func(*statusPoll)) {
-	prefetchShards := s.listPrefetchShards(s.env.Topology.Map())
+	moveTargets := s.listMoveTargets(s.env.Topology.Map())
+	prefetchShards := s.listPrefetchShards(s.env.Topology.Map(), moveTargets)
 	s.pollNodes(slices.Sorted(maps.Keys(prefetchShards)), func(node topology.NodeID) (statusRequest, time.Duration) {
 		return statusRequest{PrefetchShards: prefetchShards[node], CountsSegments: countsSegments, SilentNodes: s.silentNodes}, statusTimeout
 	}, func(result *statusPoll) {
-		s.silentNodes = result.unresponsiveNodes
+		s.silentNodes, result.moveTargets = result.unresponsiveNodes, moveTargets
 		done(result)
 	})
 }
