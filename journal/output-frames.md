@@ -34,6 +34,5 @@ next keyframe, for up to 2.5 s. `baton forward` does not wait, since the start o
 
 ## Not done
 
-- Frames that straddle PES packets, or share one, are right only over SRT.
-- Parameter sets that occur once, before the keyframe at which a feed starts, are not looked up.
+- Frames that straddle or share PES packets, and parameter sets that occur once, [came later](normalized-frames.md).
 - `playout.openLog` is where a node chooses the log. A live log that skips a backlog replaces the cursor there.
