@@ -19,12 +19,21 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-const commitInterval = 100 * time.Millisecond
-
 // growingLog commits the chunks of a broadcast in steps. Its users run in one synctest bubble.
 type growingLog struct {
 	chunkLog
 	isEnded bool
+	// changed is closed and replaced at each step.
+	changed chan struct{}
+}
+
+// commitChunks returns once the nodes have listed the chunks, and at the end of a broadcast also that.
+func (l *growingLog) commitChunks(chunks []protocol.Chunk, isEnded bool) {
+	synctest.Wait()
+	changed := l.changed
+	l.chunks, l.isEnded, l.changed = chunks, isEnded, make(chan struct{})
+	close(changed)
+	time.Sleep(1500 * time.Millisecond)
 }
 
 // logCursor is a feed.Source of a growingLog.
@@ -34,13 +43,17 @@ type logCursor struct {
 }
 
 func (c *logCursor) ReadChunks(ctx context.Context) (chunks []protocol.Chunk, err error) {
-	for ; ctx.Err() == nil; time.Sleep(commitInterval) {
+	for ctx.Err() == nil {
 		if index := slices.IndexFunc(c.log.chunks, func(chunk protocol.Chunk) bool { return chunk.Offset >= c.offset }); index >= 0 {
 			c.offset = c.log.chunks[len(c.log.chunks)-1].End()
 			return c.log.chunks[index:], nil
 		}
 		if c.log.isEnded {
 			return nil, io.EOF
+		}
+		select {
+		case <-c.log.changed:
+		case <-ctx.Done():
 		}
 	}
 	return nil, context.Cause(ctx)
@@ -91,13 +104,11 @@ func loadLiveSegments(t *testing.T, node *llhls.Service) (segments []liveSegment
 // that other nodes, which start at random times, list the same segments with the same bytes.
 func recordLiveTimelines(t *testing.T, chunks []protocol.Chunk, seed uint64) (files [][]byte) {
 	synctest.Test(t, func(t *testing.T) {
-		random, log, recordedNames := rand.New(rand.NewPCG(seed, 2)), new(growingLog), map[string]bool{}
+		random, log, recordedNames := rand.New(rand.NewPCG(seed, 2)), &growingLog{changed: make(chan struct{})}, map[string]bool{}
 		firstNode := log.startNode()
 		defer firstNode.Close()
 		for count := 150; !log.isEnded; count += 1 + random.IntN(50) {
-			synctest.Wait()
-			log.chunks, log.isEnded = chunks[:min(count, len(chunks))], count >= len(chunks)
-			time.Sleep(15 * commitInterval)
+			log.commitChunks(chunks[:min(count, len(chunks))], count >= len(chunks))
 			segments := loadLiveSegments(t, firstNode)
 			for _, segment := range segments {
 				if recordedNames[segment.name] {
