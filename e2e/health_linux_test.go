@@ -122,7 +122,7 @@ func TestStatusHasTheAddressBehindALoadBalancer(t *testing.T) {
 		}
 		require.NoError(t, publisher.End(t.Context()))
 	}
-	for stream, expected := range map[string]string{"rtmp": "rtmp 127.0.0.1 closed", "tcp": "websocket 127.0.0.1 finished", "http": "websocket 127.0.0.1 finished"} {
+	for stream, expected := range map[string]string{"rtmp": "rtmp 127.0.0.1 stopped", "tcp": "websocket 127.0.0.1 finished", "http": "websocket 127.0.0.1 finished"} {
 		connections := cluster.waitForStream(node, stream, func(status protocol.StreamStatus) bool { return status.State != protocol.StreamLive }).Connections
 		last := connections[len(connections)-1]
 		require.Equal(t, expected, fmt.Sprintf("%s %s %s", last.Protocol, last.Address, last.EndReason))
