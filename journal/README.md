@@ -105,6 +105,7 @@ and [where a storm's time goes](storm-time.md).
 - [Low-Latency HLS](low-latency-hls.md)
 - [`live.m3u8` as a function of the log](live-playlist-from-the-log.md)
 - [One demultiplexer for all outputs](output-frames.md)
+- [Times and gaps are normalized once](normalized-frames.md)
 - [Sending SRT and RTMP](output-senders.md)
 - [A congestion window for the SRT sender](srt-congestion.md)
 - [Codec headers in the outputs](codec-headers.md)
