@@ -51,7 +51,9 @@ type Client interface {
 	Accept(stream string, proposal record.Record, done func(Vote))
 	// Read asks a majority for the record, and changes no promise.
 	Read(stream string, done func(Snapshot, error))
-	// ReadHighest is like Read, but never waits for further replies that could confirm the record.
+	// ReadMajority is like Read, but never waits for further replies that could confirm the record.
+	ReadMajority(stream string, done func(Snapshot, error))
+	// ReadHighest returns only the record of ReadMajority.
 	ReadHighest(stream string, done func(record.Record, error))
 	// ReadNearest returns the record of the first acceptor that replies, which may be outdated.
 	ReadNearest(stream string, done func(record.Record, error))

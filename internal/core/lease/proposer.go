@@ -15,9 +15,21 @@ func (s *Service) Prepare(stream string, epoch protocol.Epoch, claim Claim, done
 		vote := Vote{Outcome: replies.getOutcome(), Record: s.decodeRecord(result.highest.Value), Promised: result.promised}
 		if vote.Outcome == Preempted && claim.IsRefusedBy(vote.Record) { // L4: only the highest record refuses.
 			vote.Outcome, vote.IsFinal = Refused, result.isChosen
+		} else if vote.Outcome == Preempted {
+			s.updateRefusingAcceptors(id, claim, replies, result.highest)
 		}
 		done(vote)
 	})
+}
+
+// updateRefusingAcceptors sends highest to the acceptors that refuse claim only for a lower record. They would
+// otherwise fail every retry until they merge the values that they have missed.
+func (s *Service) updateRefusingAcceptors(id registerID, claim Claim, replies *tally, highest register) {
+	for index, reply := range replies.replies {
+		if reply != nil && highest.Revision.IsAfter(reply.State.Revision) && claim.IsRefusedBy(s.decodeRecord(reply.State.Value)) {
+			s.env.Router.Send(replies.Members[index], &prepareRequest{roundHeader: roundHeader{Group: replies.getID(), Register: id}, Known: highest})
+		}
+	}
 }
 
 // Accept implements Client.
@@ -36,8 +48,14 @@ func (s *Service) Read(stream string, done func(Snapshot, error)) {
 
 // ReadHighest implements Client.
 func (s *Service) ReadHighest(stream string, done func(record.Record, error)) {
+	s.ReadMajority(stream, func(snapshot Snapshot, err error) { done(snapshot.Record, err) })
+}
+
+// ReadMajority implements Client.
+func (s *Service) ReadMajority(stream string, done func(Snapshot, error)) {
 	s.startRound(&round{register: newRecordID(stream), newRequest: newReadRequest, done: func(replies *tally) {
-		done(s.decodeRecord(replies.summarize().highest.Value), replies.checkMajority())
+		result := replies.summarize()
+		done(Snapshot{Record: s.decodeRecord(result.highest.Value), Promised: result.promised, IsChosen: result.isChosen}, replies.checkMajority())
 	}})
 }
 

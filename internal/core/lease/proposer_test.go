@@ -167,6 +167,19 @@ func TestRefusalByLowerRecordIsNotFinal(t *testing.T) {
 	require.Equal(t, Granted, c.startPrepare(proposerQ, 5, Claim{Session: 1, TokenEpoch: 3})().Outcome)
 }
 
+func TestLowerRecordRefusesOnlyOnePrepare(t *testing.T) {
+	c := newCluster(t, 3)
+	revoking := newRecord(2, 1)
+	revoking.MinKeyGeneration = 2
+	c.restrictLinks(proposerP, nodeA)
+	c.runAccept(proposerP, revoking)
+	c.restrictLinks(proposerP, nodeB, nodeC)
+	c.runAccept(proposerP, newRecord(3, 1))
+	c.restrictLinks(proposerQ, nodeA, nodeB)
+	require.Equal(t, Preempted, c.startPrepare(proposerQ, 4, NewKeyResetClaim(2))().Outcome)
+	require.Equal(t, Granted, c.startPrepare(proposerQ, 5, NewKeyResetClaim(2))().Outcome)
+}
+
 func TestAcceptorWithFailedStoreStopsVoting(t *testing.T) {
 	c := newCluster(t, 3)
 	c.GetNode(nodeA).Disk.Fail()

@@ -33,6 +33,16 @@ func (s *Service) findNearestMember(g group) (nearest int, nearestRoundTrip time
 	return nearest, nearestRoundTrip
 }
 
+// awaitsResponsiveMember reports whether a further reply to r may arrive within stragglerTimeout.
+func (s *Service) awaitsResponsiveMember(r *round) bool {
+	for index, node := range r.tally.Members {
+		if _, isResponsive := s.GetRoundTrip(node); isResponsive && r.tally.isAwaited(index) {
+			return true
+		}
+	}
+	return false
+}
+
 // scheduleHedge asks the remaining members if the nearest one has not answered in time.
 func (s *Service) scheduleHedge(r *round, roundTrip time.Duration) {
 	r.timer = s.env.AfterFunc(min(roundTrip+hedgeDelay, retransmitInterval)+s.env.ReplyMargin, func() {

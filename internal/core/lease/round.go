@@ -187,7 +187,7 @@ func (s *Service) evaluateRound(r *round) {
 	switch {
 	case r.observe != nil:
 		r.observe(&r.tally)
-	case r.needsStragglers == nil || !r.needsStragglers(&r.tally):
+	case r.needsStragglers == nil || !r.needsStragglers(&r.tally) || s.GetRoundTrip != nil && !s.awaitsResponsiveMember(r):
 		s.finishRound(r)
 	case r.stragglerDeadline == 0:
 		r.stragglerDeadline = s.env.GetRunningTime() + stragglerTimeout
