@@ -102,6 +102,8 @@ func (o *Owner) recordConnection(next *record.Record, end protocol.Offset) {
 		reason = protocol.CodeSessionReplaced
 	} else if o.chosen.Exists() { // The same connection continues after a preemption.
 		reason = protocol.CodeLeaseLost
+	} else if end, found := s.unrecordedEnds[endRequest{o.hello.Stream, next.GetLastConnection().Epoch}]; found && o.isDirect() {
+		reason = cmp.Or(end.Reason, protocol.CodeLeaseLost) // A direct session has only one connection.
 	}
 	previous, defaultReason := next.GetLastConnection(), reason
 	if o.isNodeLost(previous) {

@@ -57,9 +57,14 @@ func (o *Owner) ListReplicas() []topology.NodeID {
 	if o.state != ownerProposing {
 		return o.writer.ListReplicas()
 	}
-	var nodes []topology.NodeID // Until a roll is chosen, a takeover may need the earlier replicas.
-	for _, replica := range o.chosen.Open.Replicas {
-		nodes = append(nodes, replica.Node)
+	return o.listChosenReplicas() // Until a roll is chosen, a takeover may need the earlier replicas.
+}
+
+func (o *Owner) listChosenReplicas() (nodes []topology.NodeID) {
+	if o.chosen.Open != nil {
+		for _, replica := range o.chosen.Open.Replicas {
+			nodes = append(nodes, replica.Node)
+		}
 	}
 	return nodes
 }

@@ -300,7 +300,7 @@ func (s *serverSide) Close(err error) {
 	} else if !s.connection.hasGap || protocol.GetCode(err) != protocol.CodeOffsetGap {
 		s.hello.CheckRefusal(err)
 	}
-	if protocol.GetCode(err) == protocol.CodeLeaseLost && !s.isDirect {
+	if protocol.GetCode(err) == protocol.CodeLeaseLost && !s.isDirect && s.connection.node.Env.HasMinRelease(topology.Release5) {
 		s.hello.CheckLeaseLoss()
 	}
 	s.connection.sendReply(func() { s.connection.handleClose(err) })

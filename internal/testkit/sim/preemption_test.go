@@ -90,6 +90,42 @@ func TestPreemptedOwnerDoesNotDelayALaterAttempt(t *testing.T) {
 		counter baton_takeover_retries_total => zero`)
 }
 
+// The fence of the later attempt reaches only the other replicas, and its takeover needs over 1 s.
+func TestPreemptedOwnerBehindACutLinkDoesNotDelayALaterAttempt(t *testing.T) {
+	state := startScript(1, 3, committedStream+"drop from=a to=c\ndrop from=c to=a\nrun 3s")
+	state.GetNode("c/1").Disk.RegisterSyncLatency = 600 * time.Millisecond
+	state.continueScript(`
+		connect c wait=100ms => pending
+		append a wait=100ms => lease_lost
+		await c => acked=200
+		counter baton_takeover_retries_total => zero`)
+}
+
+func TestPreemptedOwnerRefusesNoNewSession(t *testing.T) {
+	state := startScript(1, 5, committedStream+`
+		connect d encoder=second wait=0 => pending
+		run 5ms
+		stall d
+		run 100ms`)
+	state.startFailingTakeover(state.GetNode("e/1"), state.stream, true)
+	state.continueScript(`
+		run 50ms
+		append a => acked=200 preempted
+		unstall d
+		await d => resumed=200`)
+}
+
+func TestPreemptedDirectEncoderIsNotReportedAsReconnected(t *testing.T) {
+	state := startScript(1, 5, "connect a kind=direct => resumed=0\nappend a => acked=100\nrun 1s")
+	state.startFailingTakeover(state.GetNode("e/1"), state.stream, true)
+	state.continueScript(`
+		run 50ms
+		append a => lease_lost
+		connect a kind=direct => acked=200
+		run 5s
+		connections => a:lease_lost a:`)
+}
+
 func TestPreemptedOwnerYieldsToANewSession(t *testing.T) {
 	startScript(1, 5, committedStream+`
 		hold acceptRequest from=d

@@ -134,6 +134,11 @@ func TestKeyResetIsReportedToTheConnectedPublisher(t *testing.T) {
 		connect b key=1 => resumed=100
 		append a wait=400ms => lease_lost # An encoder that may be able to resume waits for no quorum.
 	`)
+	runScript(t, 3, streamWithKey+`
+		drop readRequest from=a
+		reset-key b => key=2
+		append a wait=1600ms => no_quorum # The owner cannot find out whether it is replaced.
+	`)
 }
 
 func TestDeletionRevokesTheKey(t *testing.T) {

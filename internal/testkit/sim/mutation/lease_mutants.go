@@ -144,9 +144,14 @@ var leaseMutants = []Mutant{
 		Replacement: "case true:",
 	},
 	{
-		Name: "L8 yield to a later attempt", File: "core/ingest/preemption.go", Test: "testkit/sim.TestPreemptedOwnerDoesNotDelayALaterAttempt",
-		Original:    "o.hello.State.Session) > o.hello.Attempt",
-		Replacement: "o.hello.State.Session) > o.hello.Attempt+1",
+		Name: "L8 yield to a later attempt", File: "core/ingest/preemption.go", Test: "testkit/sim.TestPreemptedOwnerBehindACutLinkDoesNotDelayALaterAttempt",
+		Original:    "reply.Attempt > o.hello.Attempt",
+		Replacement: "reply.Attempt > o.hello.Attempt+1",
+	},
+	{
+		Name: "L8 it refuses no new session", File: "core/ingest/owner.go", Test: "testkit/sim.TestPreemptedOwnerRefusesNoNewSession",
+		Original:    "if o.takeover.followsPreemption &&",
+		Replacement: "if false &&",
 	},
 	{
 		Name: "L7 decline a reconnect", File: "core/lease/acceptor.go", Test: "testkit/sim.TestDistantRequestDisplacesAReconnectingPublisher",
