@@ -74,6 +74,10 @@ func TestScenarios(t *testing.T) {
 		{specification: "J:noW4Incarnation", expectedViolation: forgottenVote},
 		{specification: "J:noW4Replace", expectedViolation: forgottenVote},
 
+		{specification: "V-blocked"},
+		{specification: "V-blocked-2"},
+		{specification: "V-blocked:noV2FenceQuorum", expectedViolation: lateLiveCommit},
+		{specification: "V-blocked:appendAfterRestart", expectedViolation: lateLiveCommit},
 		{specification: "V"},
 		{specification: "V:noV1StreamEpoch", expectedViolation: lateLiveCommit},
 		{specification: "V:noV2Fence", expectedViolation: lateLiveCommit},

@@ -84,6 +84,9 @@ func runScenario(specification string, limits Limits) (Result, error) {
 	if name == "V" {
 		return runSearch(&liveConfig{options}, limits)
 	}
+	if replicaCount, found := map[string]int{"V-blocked": 3, "V-blocked-2": 2}[name]; found {
+		return runSearch(&liveFenceConfig{options, replicaCount}, limits)
+	}
 	if name == "R" {
 		return runSearch(&remainderConfig{options}, limits)
 	}

@@ -3,11 +3,16 @@ package ingest
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/covey-live/baton/internal/core/lease"
 	"github.com/covey-live/baton/internal/core/lease/record"
+	"github.com/covey-live/baton/internal/core/segment"
 	"github.com/covey-live/baton/protocol"
 )
+
+// liveRecoveryTimeout exceeds the longest wide-area round trip plus a sync.
+const liveRecoveryTimeout = 300 * time.Millisecond
 
 // liveFence is the result of a takeover's latest onFenceLiveLog.
 type liveFence struct {
@@ -38,7 +43,7 @@ func (t *takeover) needsLiveFence() bool {
 	return isUnfenced && t.liveFence.epoch != t.epoch && t.replacesSession() // V2: each epoch fences before it proposes
 }
 
-// onFenceLiveLog seals the live log of base, and makes it refuse every earlier epoch of the stream (V2).
+// onFenceLiveLog stops the commits to the live log of base, and makes it refuse every earlier epoch of the stream (V2).
 // If this takeover then fails, the session can use that log again from its next epoch on.
 func (t *takeover) onFenceLiveLog() {
 	log, _ := t.base.GetUnfencedLiveLog()
@@ -48,9 +53,9 @@ func (t *takeover) onFenceLiveLog() {
 		case isStale():
 		case protocol.GetCode(err) == protocol.CodeLeaseLost: // The stream has a later epoch.
 			t.retry(0, stateBackOff)
-		case err == nil:
+		case err == nil && fenced.Open == nil:
 			t.completeLiveFence(fenced.Live.GetStreamEnd(fenced.SealedEnd))
-		case t.base.Ended: // The session writes nothing more, and an unknown end keeps its remainder.
+		case err == nil, t.base.Ended: // The session commits nothing more, and an unknown end keeps its remainder.
 			t.completeLiveFence(math.MaxUint64)
 		default:
 			t.fail(protocol.Errorf(protocol.CodeUnavailable, "the live log of stream %q could not be fenced: %w", t.stream, err))
@@ -63,7 +68,24 @@ func (t *takeover) onFenceLiveLog() {
 			return
 		}
 		change := recordChange{apply: func(next *record.Record) { next.Live.StreamEpoch = epoch }, tailFallback: t.tailFallback}
-		t.sealStream(name, snapshot, lease.NewLiveLogClaim(epoch), change, handleFence)
+		t.sealStream(name, snapshot, lease.NewLiveLogClaim(epoch), change, handleFence).isLiveFence = true
+	})
+}
+
+// scheduleBlockedLogCheck lets the fence of a live log succeed without its end. The segment then stays open for a later recovery.
+func (t *takeover) scheduleBlockedLogCheck() {
+	isStale := t.newStalenessCheck()
+	t.env.AfterFunc(liveRecoveryTimeout, func() {
+		switch {
+		case isStale():
+		case t.recovery.HasStoppedCommits():
+			t.recovery.Await(nil)
+			t.discardTailCopy()
+			t.recovered, t.isEndUnknown = segment.Recovered{}, true
+			t.enterState(statePropose)
+		default:
+			t.scheduleBlockedLogCheck()
+		}
 	})
 }
 

@@ -20,7 +20,7 @@ const (
 	discardTail
 )
 
-// awaitsTailCopy reports a record that leaveSegmentOpen or writeBackRecord produced: the writer of
+// awaitsTailCopy reports a record that leaveSegmentOpen, writeBackRecord or the fence of a blocked live log produced: the writer of
 // its open segment can no longer change it.
 func awaitsTailCopy(latest record.Record) bool {
 	return latest.Open != nil && latest.Open.ID.Epoch < latest.Revision.Epoch

@@ -262,26 +262,22 @@ func TestCopyOfOtherBytesFails(t *testing.T) {
 	}
 }
 
+var liveReplacements = map[string]func(c *liveCluster, done func(error)){
+	"new session": func(c *liveCluster, done func(error)) { done(c.startSession(1, 0).err) },
+	"end":         func(c *liveCluster, done func(error)) { c.endStream(c.Nodes[1], c.stream, 0, done) },
+	"deletion":    func(c *liveCluster, done func(error)) { c.deleteStream(c.Nodes[1], c.stream, 0, done) },
+	"key reset": func(c *liveCluster, done func(error)) {
+		c.resetKey(c.Nodes[1], c.stream, 0, func(_ uint64, err error) { done(err) })
+	},
+}
+
 func TestReplacementFencesTheLiveLog(t *testing.T) {
-	for name, replace := range map[string]func(c *liveCluster, done func(error)){
-		"new session": func(c *liveCluster, done func(error)) { done(c.startSession(1, 0).err) },
-		"end":         func(c *liveCluster, done func(error)) { c.endStream(c.Nodes[1], c.stream, 0, done) },
-		"deletion":    func(c *liveCluster, done func(error)) { c.deleteStream(c.Nodes[1], c.stream, 0, done) },
-		"key reset": func(c *liveCluster, done func(error)) {
-			c.resetKey(c.Nodes[1], c.stream, 0, func(_ uint64, err error) { done(err) })
-		},
-	} {
+	for name, replace := range liveReplacements {
 		t.Run(name, func(t *testing.T) {
 			c := startLiveCluster(t)
-			c.stream.ObserveDelete() // The first key deletes a stream that does not exist.
-			generation, err := awaitCall(c, func(e *engine.Engine, done func(uint64, error)) { e.Ingest.IssueKey("s", done) })
-			require.NoError(t, err)
-			m, log := c.startAheadSession(generation)
+			m, log := c.startAheadSession(c.issueFirstKey())
 			m.node.Pause()
-			result := errNoReply
-			replace(c, func(err error) { result = err })
-			c.waitUntil("the request completes", func() bool { return !errors.Is(result, errNoReply) })
-			require.NoError(t, result)
+			require.NoError(t, c.awaitError(func(done func(error)) { replace(c, done) }))
 			require.Nil(t, log.GetRecord().Open)
 
 			vote, _ := awaitCall(c, func(e *engine.Engine, done func(lease.Vote, error)) {

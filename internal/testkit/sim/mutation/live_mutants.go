@@ -12,6 +12,16 @@ var liveMutants = []Mutant{
 		Replacement: "&& false // V2",
 	},
 	{
+		Name: "V2 no write quorum remains", File: "core/segment/recovery.go", Test: "testkit/sim.TestLiveLogThatCanStillCommitBlocksAnEnd",
+		Original:    "unfencedCount < record.WriteQuorum",
+		Replacement: "unfencedCount <= record.WriteQuorum",
+	},
+	{
+		Name: "V2 an unknown end seals nothing", File: "core/ingest/takeover.go", Test: "testkit/sim.TestBlockedLiveLogBlocksNoReplacement",
+		Original:    "!t.isEndUnknown && ",
+		Replacement: "",
+	},
+	{
 		Name: "V3 only the stream's own log acks", File: "core/ingest/live_session.go", Test: "testkit/sim.TestLiveLogIsCopiedAfterAHandoffAndThenDeleted",
 		Original:    "= l.acked // V3",
 		Replacement: "= max(l.acked, l.status.LiveOffset) // V3",

@@ -83,11 +83,34 @@ func (l liveLog) findSessionEnd() (end protocol.Offset, isReplaced bool) {
 	return end, isReplaced
 }
 
-// checkFence checks that the log of a replaced session is sealed, at or above logEnd.
+// checkFence checks that the log of a replaced session is sealed at or above logEnd, or was left open after a replica had stored logEnd.
 func (l liveLog) checkFence(logEnd protocol.Offset) {
-	if _, isReplaced := l.findSessionEnd(); isReplaced && (l.GetRecord().Open != nil || l.GetRecord().SealedEnd < logEnd) {
+	finalEnd, isFenced := l.GetRecord().SealedEnd, true
+	if open := l.GetRecord().Open; open != nil {
+		finalEnd, isFenced = l.leftOpenEnds[open.ID]
+	}
+	if _, isReplaced := l.findSessionEnd(); isReplaced && (!isFenced || finalEnd < logEnd) {
 		l.failf(Fencing, "its session is replaced, but it has committed offset %d under record %v", logEnd, recordSummary{l.GetRecord()})
 	}
+}
+
+// observeLeftOpenSegment notes the longest copy of a live log's open segment when a later epoch of its stream proposes to leave it open.
+func (s *Stream) observeLeftOpenSegment(previous, proposed *record.Record) {
+	open := proposed.Open
+	if open == nil || open.ID.Epoch == proposed.Revision.Epoch || proposed.Live.StreamEpoch <= previous.Live.StreamEpoch {
+		return
+	}
+	end := open.Start
+	for _, replica := range open.Replicas {
+		for _, chunk := range s.oracle.world.GetNode(replica.Node).Disk.ListChunks(record.SegmentKey{Stream: s.Name, ID: open.ID}) {
+			end = max(end, chunk.End())
+		}
+	}
+	if s.leftOpenEnds == nil {
+		s.leftOpenEnds = map[record.SegmentID]protocol.Offset{}
+	}
+	s.leftOpenEnds[open.ID] = end
+	s.oracle.Counters["blocked_live_fences"]++
 }
 
 // checkLiveFences follows each Resume.

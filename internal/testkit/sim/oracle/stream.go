@@ -38,6 +38,8 @@ type Stream struct {
 	discarded  []protocol.Chunk
 	remainders map[protocol.Epoch][]protocol.Chunk
 
+	// leftOpenEnds has the results of observeLeftOpenSegment.
+	leftOpenEnds map[record.SegmentID]protocol.Offset
 	// claims has that of each Hello that a node has received.
 	claims                      []Claim
 	resumptions, suspensionEnds []resumption
@@ -82,6 +84,7 @@ func (s *Stream) observeRecord(acceptor topology.NodeID, stored lease.StoredRegi
 	}
 	if proposed.Revision.IsAfter(previous.Revision) {
 		s.countUnchosenRecovery(previous, proposed)
+		s.observeLeftOpenSegment(previous, proposed)
 		s.checkStartOffset(proposed)
 		s.checkLog(proposed, s.committed)
 	}
