@@ -52,7 +52,7 @@ func (config *liveFenceConfig) EmitSuccessors(state *liveFenceState, emit func(S
 	if config.Has(noV2FenceQuorum) {
 		requiredCount--
 	}
-	if next := *state; !state.hasSucceeded && int(countBits(state.replied)) >= requiredCount {
+	if next := *state; !state.hasSucceeded && countBits(state.replied) >= requiredCount {
 		next.hasSucceeded, next.writtenAtSuccess = true, state.written
 		emit(Step{"the replacement succeeds", 0, 0, 0}, next)
 	}

@@ -25,3 +25,13 @@ Scripts report each preemption, since two mutants survived once it cost no conne
 and checks every event against the epochs of the chunks that were read.
 
 **Cost.** A replaced publisher learns of it up to 0.5 s and one read later. A preemption delays acks by that plus a takeover, and appears as an interruption in the events. A fence is 12 bytes longer.
+
+## What a tester of the fix found
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| K1961: a slow reconnect was preempted again and again, for over 20 s | The old owner looked for the later attempt only among its own node's fences. A cut link hid it, and a fence of 0.4 names none. | It also asks the other replicas. Below the minimum release 5 it closes at once. | `TestPreemptedOwnerBehindACutLinkDoesNotDelayALaterAttempt` |
+| K1962: a new session got `session_replaced` without any reconnect | The owner's further epoch made earlier tokens obsolete. | Its record keeps `MinTokenEpoch`, as a seal does. | `TestPreemptedOwnerRefusesNoNewSession` |
+| K1963: a preempted direct encoder was listed as `reconnected`, also in 0.4 | Its node starts a new attempt. | That attempt takes the reason from its predecessor on the node. | `TestPreemptedDirectEncoderIsNotReportedAsReconnected` |
+
+`TestKeyResetIsReportedToTheConnectedPublisher` had an owner that cannot read after a reset. That one now gets `no_quorum` once its read fails, and the test's limit of 400 ms applies to a later attempt.

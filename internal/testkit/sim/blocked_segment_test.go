@@ -62,6 +62,6 @@ func TestRecoveryBlocksForBothARebootedAndARolledBackReplica(t *testing.T) {
 			connect d => no_quorum
 			heal
 			run 5s
-			connect d => resumed=`+expectedOffset+" preempted") // The connection to a is still open.
+			connect d => resumed=`+expectedOffset)
 	}
 }
