@@ -15,10 +15,8 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1654 | `--max-backlog` stays on policed QUIC | `Scheduler.compareTransports` needs a lag of 1.5 s, and does not count blocked writes. | None |
 | K1655 | QUIC takes a longer route for a queue | `sampler.baseRoundTrip` keeps its minimum for 2 to 4 minutes. | `ratecontrol.TestKnownIssueLongerRouteOfAnIdleLinkIsNoQueue` |
 | K1656 | A recovered modem keeps its faded rate | Nothing probes an unused path, or expires `Controller.bytesPerSecond`. | None |
-| K1657 | A blocked live log blocks its stream's requests | Fencing a live log also recovers its end. | None |
 | K1658 | A wrong clock cuts a node off | Peers' certificates are checked by the node's own clock. | None |
 | K1660 | A session that was closed as new gets `overloaded` | Otherwise [an overload would not end](bugs/k1660-closed-session-is-new.md). | None |
-| K1661 | A competing resume takes over 2 s | Rival proposals preempt each other, and each retry backs off. | None |
 | K1662 | A read by time is slow during handoffs | Its lookups are sequential. | None |
 | K1663 | MP4 and `replay.m3u8` start late | Their index needs a scan of the whole range, which MP4 repeats for each `Range`. | None |
 | K1665 | The recommended bitrate leaves a backlog | On several connections, acks come in batches. | None |
