@@ -29,6 +29,8 @@ const (
 	// which needs over 2 Mbit/s despite the other copies.
 	probePageBytes   = 128 << 10
 	maxProbeDuration = slowPageDuration / 2
+	// Readers can start a seal on every node, so the probes of those that fail take at most a tenth of the time.
+	probeIntervalFactor = 10
 	// maxRetainedBytes exceeds what an encoder may leave uncommitted. Only a tail copy reaches it.
 	maxRetainedBytes = 2 * replicaWindowBytes
 )
@@ -85,7 +87,10 @@ func (t *tailReservation) yieldsTo(other *tailReservation, now time.Duration) bo
 // this replica. This node's own seal overtakes only a single short copy: it sends up to maxCopyBytes twice before its speed is known.
 func (r *Replica) IsTailReserved(key record.SegmentKey, node topology.NodeID) bool {
 	copies := r.listCopies(key)
-	if len(copies) >= maxCopiesPerTail || r.mustAwaitCopies(key, node) {
+	isRecentProbe := func(reservation *tailReservation) bool {
+		return reservation.isProbing && (reservation.pageDuration == 0 || r.env.Now() < reservation.requestedAt+probeIntervalFactor*reservation.pageDuration)
+	}
+	if slices.ContainsFunc(copies, isRecentProbe) || r.mustAwaitCopies(key, node) {
 		return true
 	}
 	return node == r.env.Self && (len(copies) > 1 || len(copies) == 1 && copies[0].byteCount == maxCopyBytes)

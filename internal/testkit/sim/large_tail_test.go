@@ -232,8 +232,9 @@ func TestRestartedReplicaDoesNotCopyAnIntactSegment(t *testing.T) {
 	}
 }
 
-func TestReadOvertakesTwoSlowCopiesOfALongTail(t *testing.T) {
+func TestReadOvertakesSlowCopiesOfALongTail(t *testing.T) {
 	requireResultDespiteSlowCopies(t, "read e within=10s => [0, 50331648)", "d", "c")
+	requireResultDespiteSlowCopies(t, "read e within=10s => [0, 50331648)", "d", "c", "b")
 }
 
 // Two chunks lie beyond the watermark, of which b lacks one.

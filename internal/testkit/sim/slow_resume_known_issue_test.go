@@ -18,8 +18,3 @@ func TestKnownIssueLargeAckedTailDelaysAResume(t *testing.T) {
 	state.runLine("connect d wait=30s" + resumeLargeTail)
 	require.LessOrEqual(t, state.Now()-startedAt, 2*time.Second, message)
 }
-
-func TestKnownIssueThreeSlowCopiesOfATailDelayARead(t *testing.T) {
-	knownissue.ExpectFailure(t, "K202", `expected "[0, 50331648)"`)
-	requireResultDespiteSlowCopies(t, "read e within=10s => [0, 50331648)", "d", "c", "b")
-}
