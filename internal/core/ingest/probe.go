@@ -101,13 +101,33 @@ func (s *Service) handleProbe(from env.Sender, request *probe, respond func(*pro
 	case isWriterClosed || silence >= liveOwnerAge:
 		reportLease(nil)
 	case silence > overdueRenewalAge:
-		s.env.AfterFunc(liveOwnerAge-silence, func() { reportLease(nil) })
+		s.awaitOverdueRenewal(request, liveOwnerAge-silence, reportLease)
 	case request.Owner != "" && !isOpen && !s.peers.GetStatus(request.Owner).IsReachable: // Its takeover will finish first.
 		reportLease(nil)
 	case request.Owner != "" || s.replica.GetRenewalAge(request.Key) >= liveOwnerAge: // The bytes may be those of other streams.
 		s.forwardProbe(cmp.Or(request.Owner, request.Writer), request.Key, reportLease)
 	default:
 		reportLease(nil)
+	}
+}
+
+// awaitOverdueRenewal calls done with nil after delay, or earlier with the reply of the writer. That is asked if the
+// segment is live only by other bytes from its node, more of which may arrive meanwhile.
+func (s *Service) awaitOverdueRenewal(request *probe, delay time.Duration, done func(*probeReply)) {
+	isDone := false
+	finish := func(reply *probeReply) {
+		if !isDone {
+			isDone = true
+			done(reply)
+		}
+	}
+	s.env.AfterFunc(delay, func() { finish(nil) })
+	if s.replica.GetRenewalAge(request.Key) >= liveOwnerAge {
+		s.forwardProbe(request.Writer, request.Key, func(reply *probeReply) {
+			if reply != nil {
+				finish(reply)
+			}
+		})
 	}
 }
 
