@@ -2,7 +2,7 @@
 
 **Found by** the simulator, in seed 106813 at 31140df9.
 
-**Cause.** Not fully traced. From 426 s into the run, while a shard has no majority, the node requests an audit every second. That fits an overflow of its list of
-256 damaged copies, which counts as a lost disk. The simulator does not count injected read errors as damage, so its check may be what is wrong.
+**Cause.** The node's list of 256 damaged copies overflows, which counts as a lost disk. Seed 940000029713 fits that: it failed once repair had met 255 segments that the node could not copy,
+during two minutes of read errors. A node cannot tell those from damage, and the simulator does not count them as damage, so its check may be what is wrong.
 
 **Test.** None but that seed.

@@ -41,4 +41,10 @@ only the short page. This was tested in the simulator only. **Cost:** one short 
 If an encoder tries seven nodes and the source has 1 Mbit/s, a tail of 4 MiB takes 80 simulated seconds instead of 74, or 127 with chunks of 1 MiB.
 The probe of such a chunk needs 17 Mbit/s to pass.
 
-**Limit.** A seal for a reader still waits behind three copies, since readers can start one on every node (`TestKnownIssueThreeSlowCopiesOfATailDelayARead`).
+## A reader on a fourth node
+
+Its seal waited behind three copies, since readers can start one on every node.
+
+**Fix.** It gets the short page too, unless another such page is in flight, or has failed within ten times its duration. Failed ones thus take a tenth of the time at most.
+
+**Test.** `TestReadOvertakesSlowCopiesOfALongTail`, in the simulator only. **Limit.** After a fourth slow node, a reader waits for that interval: 5 s or more.
