@@ -16,6 +16,7 @@ either, the node has no write quorum, and advertises itself as an outlier (`peer
 | Probe only the replica candidates | The lane to the spare region was tried last, which took 2.1 s. |
 | Add the node's reply margin to the timeout | Half of its control connections are cut too, so that margin rises to seconds. Only the pongs of that peer count. |
 | Measure in running time | After the sender's pause, the receiver's silence exceeded it, and healthy lanes stalled. |
+| Let a probe count as media input for the lease too | A restarted owner's probes kept its abandoned segment live, which soak seed 1850 showed. |
 | Test all lanes after one tick without an ack | Healthy nodes did so at keyframes. |
 
 ## K1642

@@ -86,12 +86,20 @@ func (m *Monitor) sendLaneProbe(known *peer) {
 	m.env.Router.Send(known.ID, &openMediaLane{})
 }
 
+func (m *Monitor) handleLaneProbe(from env.Sender, _ *openMediaLane) {
+	if known, found := m.byID[from.Node]; found {
+		known.laneProbeReceivedAt = m.env.Now()
+	}
+}
+
 // getMediaSilence is 0 just after a pause, since a ping may then overtake the media that has waited as long.
+// It is also 0 for a sender that the map lacks, whose probes are not recorded.
 func (m *Monitor) getMediaSilence(sender topology.NodeID) time.Duration {
-	if m.env.IsRecovering(laneTimeout) {
+	known, found := m.byID[sender]
+	if !found || m.env.IsRecovering(laneTimeout) {
 		return 0
 	}
-	return m.env.Router.GetMediaSilence(sender)
+	return min(m.env.Router.GetMediaSilence(sender), m.env.Now()-known.laneProbeReceivedAt)
 }
 
 // judgeLane takes the MediaSilence of a pong whose ping was sent pingAge ago. The timeout ends at that ping, and

@@ -57,3 +57,11 @@ func TestPausesStallNoLane(t *testing.T) {
 		require.False(t, w.RunUntil(2*time.Second+w.DrawDuration(3*time.Second), hasStalledLane))
 	}
 }
+
+// A replica takes media input for a sign that the renewals of its owner are only queued.
+func TestLaneProbeIsNoMediaInput(t *testing.T) {
+	w, monitors := startLaneMonitors(3)
+	sender, receiver := w.Nodes[0], w.Nodes[1]
+	require.Equal(t, laneVerified, monitors[sender.ID].byID[receiver.ID].mediaLane.state)
+	require.Greater(t, receiver.Env.Router.GetMediaSilence(sender.ID), w.Now())
+}
