@@ -51,7 +51,7 @@ func TestNodeWithoutDataConnectionsRefusesAHelloUntilTheyReturn(t *testing.T) {
 		return world.Deliver
 	}
 	state.runLines(t, `
-		run 3s
+		run 4s
 		connect a => no_quorum
 	`)
 	state.Network.Filter = nil
