@@ -7,4 +7,4 @@ It was in every first majority, and would have merged the successor only after 1
 
 **Fix.** A proposer sends the highest record to an acceptor that refuses only for a lower one. Acceptors already merge such a copy at any time (L5), and those of 0.4 know the message.
 
-**Test.** `TestLowerRecordRefusesOnlyOnePrepare`. **Cost.** None on any other path.
+**Test.** `TestLowerRecordRefusesOnlyOnePrepare`. **Cost.** None on any other path. It also covers the case for which a retry raises its token's epoch, so the mutant of that rule now removes both.

@@ -167,6 +167,13 @@ var leaseMutants = []Mutant{
 		Name: "L4 raise the token's epoch", File: "core/ingest/takeover.go", Test: "testkit/sim.TestSessionOvertakesTheUnchosenRecordOfAnother",
 		Original:    "if t.base.Session == t.claim.Session {",
 		Replacement: "if false {",
+		// Either one overcomes the refusal of a lower record.
+		MoreEdits: []Edit{{"core/lease/proposer.go", "} else if vote.Outcome == Preempted {", "} else if false {"}},
+	},
+	{
+		Name: "L4 update an acceptor that refuses for a lower record", File: "core/lease/proposer.go", Test: "core/lease.TestLowerRecordRefusesOnlyOnePrepare",
+		Original:    "} else if vote.Outcome == Preempted {",
+		Replacement: "} else if false {",
 	},
 	{
 		Name: "L5 catch up before voting", File: "core/lease/member.go", Test: "testkit/sim.TestRolledBackAcceptorDoesNotVoteBeforeCatchUp",
