@@ -31,3 +31,8 @@
 - A link that is too slow for the stream and has a short queue gets up to 24 connections during each trial. Its backlog took up to 7% longer in 35 of 36 cases, and 14% in one.
 - TCP's slow start remains after a fade. A failure 8 s after it delayed the stream by 1 s at 80 ms.
 - Jitter above 20 ms hides a longer route until the base expires.
+
+## K2033: a repeated SYN
+
+**Found by** a tester (a model). After an outage a path showed a round trip of 1.1 to 4.2 s for 80 ms, and its next short drop cost a takeover. The handshake's time included repeated SYNs, and whole chunks gave no samples.
+A whole chunk that is 500 ms faster than the base now replaces it. `TestChunkCorrectsTheRoundTripOfARepeatedSYN` shows that. It has no cost.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestLossyLinkGetsConnectionsAfterItsRouteHasGrown(t *testing.T) {
@@ -50,4 +51,15 @@ func TestPastFadeOfAModemDoesNotDelayItsUse(t *testing.T) {
 			assert.Less(t, m.getDelay(failureTime-second, 1), test.maxDelay)
 		})
 	}
+}
+
+func TestChunkCorrectsTheRoundTripOfARepeatedSYN(t *testing.T) {
+	s := NewScheduler(1)
+	c := s.AddConnection(0, 0, 3*second+80*ms)
+	c.MarkOpen(0)
+	s.AddChunk(0, protocol.NewChunk(0, make([]byte, 1000)))
+	s.TakeFrame(0)
+	s.HandleReceipt(100*ms, &protocol.Receipt{AssembledOffset: 1000, Connections: []protocol.ConnectionProgress{{Connection: c.ID, FrameCount: 1}}})
+	assert.Equal(t, 100*ms, s.GetPathStatus(100*ms, 0).RoundTrip)
+	assert.True(t, s.IsSilent(second))
 }
