@@ -86,7 +86,7 @@ func (c *congestionControl) getProgress() Progress {
 	defer c.mutex.Unlock()
 	progress := Progress{uplink.QUICProgress{
 		AckedBytes: c.ackedBytes, LostPacketCount: c.lostPacketCount, AckAge: monotime.Since(c.ackedAt),
-		RoundTrip: c.controller.GetRoundTrip(), IsReordering: c.controller.IsReordering(),
+		RoundTrip: c.controller.GetRoundTrip(), BaseRoundTrip: c.controller.GetBaseRoundTrip(), IsReordering: c.controller.IsReordering(),
 	}, c.controller.GetEstimate()}
 	if !c.dueAt.IsZero() {
 		progress.Overdue = max(0, monotime.Since(c.dueAt))

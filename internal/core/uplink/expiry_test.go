@@ -63,3 +63,22 @@ func TestChunkCorrectsTheRoundTripOfARepeatedSYN(t *testing.T) {
 	assert.Equal(t, 100*ms, s.GetPathStatus(100*ms, 0).RoundTrip)
 	assert.True(t, s.IsSilent(second))
 }
+
+func TestUnusedQUICPathFollowsALongerRouteAndTakesOverAtOnce(t *testing.T) {
+	const roundTrip, now = 250 * ms, 10 * second
+	s := NewScheduler(2)
+	unused, failed := s.AddQUICConnection(0, 0, 80*ms), s.AddQUICConnection(0, 1, 80*ms)
+	unused.MarkOpen(0)
+	failed.MarkOpen(0)
+	for _, at := range []time.Duration{3 * second, 6 * second, now} {
+		unused.SetQUICProgress(at, QUICProgress{AckedBytes: int64(at), RoundTrip: roundTrip, BaseRoundTrip: roundTrip})
+		unused.path.bytesPerSecond.addSample(at, protocol.BlockBytes/roundTrip.Seconds())
+	}
+	assert.Equal(t, roundTrip, s.GetBaseRoundTrip(now))
+
+	s.AddChunk(now, protocol.NewChunk(0, make([]byte, 250_000)))
+	for c, _ := s.TakeFrame(now); c != nil; c, _ = s.TakeFrame(now) {
+		assert.Same(t, unused, c)
+	}
+	assert.False(t, s.HasUnsentBytes())
+}

@@ -76,6 +76,8 @@ type QUICProgress struct {
 	AckedBytes, LostPacketCount int64
 	// AckAge is the time since the last ack. Overdue is the time for which one has been expected, or 0.
 	AckAge, Overdue, RoundTrip time.Duration
+	// BaseRoundTrip has no queue, and follows a longer route.
+	BaseRoundTrip time.Duration
 	// IsReordering says that the library takes reordering for loss. TCP learns to tell them apart.
 	IsReordering bool
 }
@@ -102,6 +104,7 @@ func (c *Connection) IsReplaced() bool { return c.isQUIC != c.path.transport.isQ
 func (c *Connection) SetQUICProgress(now time.Duration, progress QUICProgress) {
 	p, t := c.path, &c.path.transport
 	if progress.AckedBytes > c.ackedBytes {
+		p.baseRoundTrip.hasSample = p.baseRoundTrip.hasSample && !p.isInflated(progress.BaseRoundTrip)
 		p.baseRoundTrip.addSample(now, progress.RoundTrip)
 		p.recentRoundTrip.addSample(now, progress.RoundTrip)
 		if now-c.openedAt >= minFlowLifetime {

@@ -140,6 +140,9 @@ func (c *Controller) RaiseRate(earlier Estimate) {
 // GetRoundTrip returns the least round trip of the last seconds.
 func (c *Controller) GetRoundTrip() time.Duration { return c.sampler.recentRoundTrip }
 
+// GetBaseRoundTrip returns the round trip without a queue.
+func (c *Controller) GetBaseRoundTrip() time.Duration { return c.sampler.baseRoundTrip }
+
 // GetWindowBytes returns the bytes in flight from which only probes are sent.
 func (c *Controller) GetWindowBytes() int {
 	if c.sampler.probedAt != 0 {
@@ -233,8 +236,9 @@ func (c *Controller) RecordAck(now time.Duration, number int64, byteCount int) {
 // It keeps a rate that carries the media, because the higher one overflows the queue of a slow link.
 func (c *Controller) expireRate(now time.Duration) {
 	s := &c.sampler
-	isExpired := now-max(c.queuedAt, c.reducedAt, s.returnedAt) > rateTimeout && s.lastRoundTrip-s.baseRoundTrip < maxEmptyQueueDelay
-	if isExpired && c.bytesPerSecond < InitialBytesPerSecond && (s.wasIdle() || now-c.getIdleTime(now) > maxKeyframeDuration) {
+	isExpired := now-max(c.queuedAt, c.reducedAt, s.returnedAt) > rateTimeout && s.lastRoundTrip-s.baseRoundTrip < maxJitter
+	isUnused := s.wasIdle() || c.peakBytesPerSecond < minBytesPerSecond
+	if isExpired && c.bytesPerSecond < InitialBytesPerSecond && (isUnused || now-c.getIdleTime(now) > maxKeyframeDuration) {
 		c.bytesPerSecond = InitialBytesPerSecond
 		c.windowBytes = max(c.windowBytes, c.getPacedWindow())
 	}
@@ -265,7 +269,7 @@ func (c *Controller) applySample(now time.Duration, s sample) {
 	if now < c.rateLimitedUntil {
 		c.bytesPerSecond, c.growingSince = min(c.bytesPerSecond, c.rateLimit), now
 	}
-	if queueDelay >= maxEmptyQueueDelay {
+	if queueDelay >= maxJitter || queueDelay >= maxEmptyQueueDelay && c.hasBacklog { // The node delays the ack of a single packet.
 		c.queuedAt = now
 	}
 	c.bytesPerSecond, c.windowBytes = max(c.bytesPerSecond, minBytesPerSecond), max(c.windowBytes, minWindowBytes)

@@ -92,7 +92,11 @@ func TestPastDisturbanceDoesNotDelayAHigherBitrate(t *testing.T) {
 				})
 				return slices.Max(m.delays[riseTime/modelFrameInterval:])
 			}
-			assert.Less(t, getMaxDelay(d), getMaxDelay(noDisturbance)+link.roundTrip+maxKeyframeDuration, "low_megabits=%v", lowMegabits)
+			margin := link.roundTrip + 100*ms
+			if lowMegabits > 0 {
+				margin = link.roundTrip + maxKeyframeDuration
+			}
+			assert.Less(t, getMaxDelay(d), getMaxDelay(noDisturbance)+margin, "low_megabits=%v", lowMegabits)
 		}
 	})
 }

@@ -14,6 +14,7 @@ const (
 
 	modelStep          = 250 * time.Microsecond
 	modelPollInterval  = 10 * ms
+	modelLoneAckDelay  = 25 * ms
 	modelFrameInterval = second / 30
 	modelPayloadBytes  = 1220
 	modelWireBytes     = 1280
@@ -96,7 +97,7 @@ func runModel(seed uint64, megabits float64, duration time.Duration, link modelL
 			if len(m.frameEnds)%60 == 0 {
 				share = 0.2
 			}
-			if len(m.frameEnds)%60 == 0 && m.mediaMegabits == 0 {
+			if len(m.frameEnds)%25 == 0 && m.mediaMegabits == 0 {
 				units++
 			}
 			units += share * m.mediaMegabits * 250_000 / modelPayloadBytes
@@ -178,7 +179,11 @@ func (m *model) sendUnit(unit int) {
 func (m *model) receivePackets(start time.Duration) {
 	for ; m.now%modelPollInterval == 0 && len(m.toNode) > 0 && m.toNode[0].at <= m.now; m.toNode = m.toNode[1:] {
 		m.hasUnit[m.toNode[0].unit] = true
-		m.toSender = append(m.toSender, modelPacket{number: m.toNode[0].number, at: m.now + m.roundTrip/2})
+		ackedAt := m.now + m.roundTrip/2
+		if m.mediaMegabits == 0 {
+			ackedAt += modelLoneAckDelay
+		}
+		m.toSender = append(m.toSender, modelPacket{number: m.toNode[0].number, at: ackedAt})
 	}
 	for ; m.hasUnit[m.orderedCount]; m.orderedCount++ {
 		delete(m.hasUnit, m.orderedCount)
