@@ -12,14 +12,11 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
 | K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
 | K1920 | SRT on a slow link with a short queue loses some packets | [The queue overflows before it shows a delay](bugs/k1920-srt-on-a-short-queue.md). | `srt.TestKnownIssueSlowLinkWithAShortQueueLosesNoPacket` |
-| K1654 | `--max-backlog` stays on policed QUIC | `Scheduler.compareTransports` needs a lag of 1.5 s, and does not count blocked writes. | None |
-| K1655 | QUIC takes a longer route for a queue | `sampler.baseRoundTrip` keeps its minimum for 2 to 4 minutes. | `ratecontrol.TestKnownIssueLongerRouteOfAnIdleLinkIsNoQueue` |
-| K1656 | A recovered modem keeps its faded rate | Nothing probes an unused path, or expires `Controller.bytesPerSecond`. | None |
 | K1658 | A wrong clock cuts a node off | Peers' certificates are checked by the node's own clock. | None |
 | K1660 | A session that was closed as new gets `overloaded` | Otherwise [an overload would not end](bugs/k1660-closed-session-is-new.md). | None |
 | K1662 | A read by time is slow during handoffs | Its lookups are sequential. | None |
 | K1663 | MP4 and `replay.m3u8` start late | Their index needs a scan of the whole range, which MP4 repeats for each `Range`. | None |
-| K1665 | The recommended bitrate leaves a backlog | On several connections, acks come in batches. | None |
+| K1665 | The recommended bitrate leaves a backlog | [A link that queues each connection by itself](bugs/k1665-flow-queues.md) gets many, and acks come in batches. | `uplink.TestKnownIssueFullLinkWithFlowQueuesGetsFewConnections` |
 | K1666 | A corrupt chunk is repaired late | Not traced; seeds 900819882965, 900819905791, 900819918897 and 900819920278 showed it in 0.4, but not since. | None |
 | K1667 | A segment with two replicas is not rolled | Not traced; seed 900819892008 showed it in 0.4, but not since. | None |
 | K1668 | A resume waits for its handshake | Before the handshake, a node cannot tell a resuming client from a new one. | None |
