@@ -17,8 +17,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
+	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
 // cuttingRelay forwards connections to a node. It cuts the first reply that exceeds cutBytes there, and holds later connections until resume.
@@ -91,22 +95,15 @@ var resumingCommands = map[string]string{
 
 const ffmpegResumeOptions = " -nostdin -v warning -xerror -reconnect 1 -reconnect_streamed 1 -reconnect_delay_max 0 -f data -i '%[2]s' -map 0 -c copy -f data %[1]s"
 
-// startDownloads cuts each form of URL at a random byte, with each program. The stream has ended at endOffset.
-func (c testCluster) startDownloads(random *rand.Rand, endOffset int) (downloads []resumingDownload) {
+// startDownloads returns once each program's download of each query is cut at a random byte.
+func (c testCluster) startDownloads(random *rand.Rand, queries ...string) (downloads []resumingDownload) {
 	nodeURL, err := url.Parse(c.Nodes[0].URL)
 	require.NoError(c.t, err)
-	const earlyStart = "start_time=2001-01-01T00:00:00Z"
-	for _, query := range []string{
-		"follow=true", "follow=true&start=keyframe", "follow=true&" + earlyStart, fmt.Sprint("start=keyframe&end_offset=", endOffset),
-		fmt.Sprint(earlyStart, "&end_offset=", endOffset), "format=mp4", fmt.Sprint("format=mp4&", earlyStart, "&end_offset=", endOffset),
-	} {
+	for _, query := range queries {
 		path := "/v1/streams/news/data?" + query
-		status, expected := c.sendRequest(c.Nodes[0], http.MethodGet, path)
+		status, expected := c.sendRequest(c.Nodes[1], http.MethodGet, path)
 		require.Equal(c.t, http.StatusOK, status, "%s: %.200s", query, expected)
 		for _, program := range []string{"curl", "wget", "ffmpeg", "ffmpeg9"} {
-			if strings.HasPrefix(program, "ffmpeg") && strings.HasPrefix(query, "format=mp4") {
-				continue // Without Accept-Ranges, -reconnect_streamed requests the whole file anew.
-			}
 			testenv.RequireProgram(c.t, program)
 			download := resumingDownload{description: program + " " + query, path: filepath.Join(c.t.TempDir(), "output"), expected: expected}
 			download.relay = startCuttingRelay(c.t, nodeURL.Host, 2000+random.Int64N(int64(len(expected))-2000))
@@ -114,41 +111,95 @@ func (c testCluster) startDownloads(random *rand.Rand, endOffset int) (downloads
 			downloads = append(downloads, download)
 		}
 	}
+	for _, download := range downloads {
+		waitUntil(c.t, download.description+" is cut", func() bool { return isClosed(download.relay.isCut) })
+	}
 	return downloads
+}
+
+// finishDownloads requires the whole reply of ffmpeg, which follows redirects, if hasBytes is set.
+func finishDownloads(t *testing.T, downloads []resumingDownload, hasBytes bool) {
+	for _, download := range downloads {
+		close(download.relay.resumed)
+	}
+	for _, download := range downloads {
+		exitCode := download.waitForExit()
+		saved, err := os.ReadFile(download.path)
+		require.NoError(t, err, download.description)
+		require.True(t, bytes.HasPrefix(download.expected, saved), "%s has saved other bytes", download.description)
+		isFFmpeg := strings.HasPrefix(download.description, "ffmpeg") // It exits with 0 after a refused reconnect.
+		if exitCode == 0 && !isFFmpeg || isFFmpeg && hasBytes {
+			require.Equal(t, len(download.expected), len(saved), download.description)
+		}
+	}
 }
 
 func TestResumedReadHasTheUninterruptedReplyOrFails(t *testing.T) {
 	t.Parallel()
-	for seed, change := range []string{"nothing", "next broadcast", "deletion"} {
+	for seed, change := range []string{"nothing", "next broadcast", "deletion", "trim", "restart"} {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
-			cluster, clip := startCluster(t), readFile(t, encodeClip(t, 4, h264Options+aacOptions))
-			cluster.publishBytes(cluster.Nodes, "news", clip)
-			downloads := cluster.startDownloads(rand.New(rand.NewPCG(uint64(seed), 0)), len(clip))
-			for _, download := range downloads {
-				waitUntil(t, download.description+" is cut", func() bool { return isClosed(download.relay.isCut) })
+			clip, nextClip := readFile(t, encodeClip(t, 4, h264Options+aacOptions)), readFile(t, encodeClip(t, 5, h264Options+aacOptions+"-vf hue=h=90"))
+			var edits []func(*localcluster.Spec)
+			if change == "trim" {
+				edits = append(edits, withPromptRepair(func(settings *config.Node) { settings.Retention.MaxStreamSize = config.ByteSize(len(nextClip)) }))
 			}
+			cluster := startCluster(t, edits...)
+			cluster.publishBytes(cluster.Nodes, "news", clip)
+			start, end := "start_time=2001-01-01T00:00:00Z", fmt.Sprint("&end_offset=", len(clip))
+			downloads := cluster.startDownloads(rand.New(rand.NewPCG(uint64(seed), 0)),
+				"follow=true", "follow=true&start=keyframe", "follow=true&"+start, "start=keyframe"+end, start+end, "format=mp4", "format=mp4&"+start+end)
 			if change == "deletion" {
 				cluster.startClient(cluster.Nodes, "delete", "news").requireSuccess()
 			}
 			if change != "nothing" {
-				cluster.publishBytes(cluster.Nodes, "news", readFile(t, encodeClip(t, 5, h264Options+aacOptions+"-vf hue=h=90")))
+				cluster.publishBytes(cluster.Nodes, "news", nextClip)
 			}
-			for _, download := range downloads {
-				close(download.relay.resumed)
+			switch change {
+			case "trim":
+				cluster.waitForStream(cluster.Nodes[0], "news", func(status protocol.StreamStatus) bool { return int(status.StartOffset) == len(clip) })
+			case "restart":
+				require.NoError(t, cluster.Nodes[0].Kill())
+				cluster.startNode(cluster.Nodes[0])
 			}
-			for _, download := range downloads {
-				exitCode := download.waitForExit()
-				saved, err := os.ReadFile(download.path)
-				require.NoError(t, err, download.description)
-				require.True(t, bytes.HasPrefix(download.expected, saved), "%s has saved other bytes", download.description)
-				isFFmpeg := strings.HasPrefix(download.description, "ffmpeg") // It exits with 0 after a refused reconnect.
-				if exitCode == 0 && !isFFmpeg || isFFmpeg && change != "deletion" {
-					require.Equal(t, len(download.expected), len(saved), download.description)
-				}
-			}
+			finishDownloads(t, downloads, change != "deletion" && change != "trim")
 		})
 	}
+}
+
+// startPausedPublisher publishes the first half of clip, and returns its size.
+func (c testCluster) startPausedPublisher(clip []byte) (publisher *process, byteCount int) {
+	publisher, byteCount = c.startClient(c.Nodes, "publish", "news"), len(clip)/2/mpegts.PacketBytes*mpegts.PacketBytes
+	publisher.writeInput(clip[:byteCount])
+	c.waitForCommit(c.Nodes[0], "news", byteCount)
+	return publisher, byteCount
+}
+
+// The first files end within a picture of a live stream, and the second ones at the end of a broadcast.
+func TestMP4ThatWasRequestedBeforeItsEndIsNotResumedWithAnotherFile(t *testing.T) {
+	t.Parallel()
+	cluster, clip, random := startCluster(t), readFile(t, encodeClip(t, 4, h264Options+aacOptions)), rand.New(rand.NewPCG(0, 0))
+	publisher, pauseOffset := cluster.startPausedPublisher(clip)
+	formatQuery := func(endOffset int) string { return fmt.Sprint("format=mp4&end_offset=", endOffset) }
+	downloads := cluster.startDownloads(random, "format=mp4", formatQuery(pauseOffset), formatQuery(len(clip)))
+	path := "/v1/streams/news/data?" + formatQuery(len(clip))
+	_, header, _ := cluster.openWithHeaders(path, "Range", "bytes=0-")
+	require.Equal(t, "true", header.Get(protocol.IncompleteHeader), "the target of the redirect")
+	cluster.openWithHeaders(path)
+	publisher.writeInput(clip[pauseOffset:])
+	publisher.requireSuccess()
+	downloads = append(downloads, cluster.startDownloads(random, formatQuery(2*len(clip)))...)
+	cluster.publishBytes(cluster.Nodes, "news", clip)
+	finishDownloads(t, downloads, true)
+
+	// The final file of such a URL still has ranges for a client that identifies it.
+	_, header, body := cluster.openWithHeaders(path, "Range", "bytes=0-")
+	whole := readAll(t, body)
+	require.Empty(t, header.Get(protocol.IncompleteHeader))
+	_, _, body = cluster.openWithHeaders(path, "Range", "bytes=500-", "If-Range", header.Get("ETag"))
+	requireEqualBytes(t, whole[500:], readAll(t, body))
+	status, _, _ := cluster.openWithHeaders(path + "&file_version=1000")
+	require.Equal(t, http.StatusConflict, status)
 }
 
 // The URL began at offset 0 before the deletion.
@@ -196,18 +247,17 @@ func TestMP4WithoutAnEndIsResumedThroughItsRedirect(t *testing.T) {
 	}
 }
 
-// wget sends no If-Range, and resumes a reply in spite of its Accept-Ranges.
-func TestKnownIssueIncompleteMP4IsNotResumedOnceItIsComplete(t *testing.T) {
+// curl and wget send no If-Range, and resume a reply in spite of its Accept-Ranges.
+func TestKnownIssueIncompleteMP4IsNotResumedOnAnotherNode(t *testing.T) {
 	const message = "the status of the resumed request"
 	knownissue.ExpectFailure(t, "K1842", message)
 	cluster, clip := startCluster(t), readFile(t, encodeClip(t, 4, h264Options+aacOptions))
-	publisher, path := cluster.startClient(cluster.Nodes, "publish", "news"), fmt.Sprint("/v1/streams/news/data?format=mp4&end_offset=", len(clip))
-	publisher.writeInput(clip[:len(clip)/2])
-	cluster.waitForCommit(cluster.Nodes[0], "news", len(clip)/4)
-	_, header, _ := cluster.openWithHeaders(path)
-	require.Equal(t, "none", header.Get("Accept-Ranges"))
-	publisher.writeInput(clip[len(clip)/2:])
+	publisher, pauseOffset := cluster.startPausedPublisher(clip)
+	path := fmt.Sprint("/v1/streams/news/data?format=mp4&end_offset=", len(clip))
+	status, _ := cluster.sendRequest(cluster.Nodes[0], http.MethodGet, path)
+	require.Equal(t, http.StatusOK, status)
+	publisher.writeInput(clip[pauseOffset:])
 	publisher.requireSuccess()
-	status, _, _ := cluster.openWithHeaders(path, "Range", "bytes=500-")
+	status, _, _ = cluster.openWithHeaders(path, "Range", "bytes=500-")
 	require.Equal(t, http.StatusConflict, status, message)
 }

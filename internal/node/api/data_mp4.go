@@ -61,7 +61,8 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 	defer releaseSlot()
 	ctx, account := getMP4Budget().OpenAccount(ctx)
 	defer account.Close()
-	file, hasFixedBytes, err := s.scanMP4(ctx, account, w.Header(), stream, requested, r.URL.Query().Get("format") == "thumbnail")
+	query := r.URL.Query()
+	file, err := s.scanMP4(ctx, account, stream, requested, fileVersion(query.Get(fileVersionParameter)), query.Get("format") == "thumbnail")
 	account.Pause()
 	// The scan of a long recording can outlast replyTimeout.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(replyTimeout))
@@ -69,7 +70,7 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer file.Close()
-	selected, err := writeMP4Header(w, stream, file, hasFixedBytes, requested.bytes)
+	selected, err := writeMP4Header(w, stream, file, requested.bytes)
 	if err != nil {
 		return err
 	}
@@ -86,33 +87,60 @@ func (s *Server) sendMP4(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// scanMP4 sets hasFixedBytes if the same URL always gives this file. If only an end_offset is missing for that,
-// a client that accepts a redirect gets an unfixedURLError.
-func (s *Server) scanMP4(ctx context.Context, account *feed.Account, header http.Header, stream string, requested dataRange, isThumbnail bool) (file *mp4.File, hasFixedBytes bool, err error) {
+// mp4Reply is a file, with what its URL guarantees.
+type mp4Reply struct {
+	*mp4.File
+	// hasFixedBytes is set if the URL gives this file from now on, and hasChanged if it has given another.
+	hasFixedBytes, hasChanged bool
+	isIncomplete              bool
+}
+
+func (r mp4Reply) formatEntityTag() string {
+	return fmt.Sprintf(`"mp4-%d-%d-%d"`, r.Start, r.End, r.CountBytes())
+}
+
+// scanMP4 returns a reply that the caller must close. A client that accepts a redirect gets an unfixedURLError
+// if it could not resume the file at this URL.
+func (s *Server) scanMP4(ctx context.Context, account *feed.Account, stream string, requested dataRange, expected fileVersion, isThumbnail bool) (reply mp4Reply, err error) {
 	requested.bytes = nil // It selects bytes of the file, not of the stream.
 	source, err := s.openDataRange(ctx, stream, requested, func(source dataSource) error { return source.backlogError })
 	if err != nil {
-		return nil, false, err
+		return reply, err
 	}
 	defer source.Close()
 	readChunk := func(offset protocol.Offset) mp4.Chunks { return s.readChunkAt(ctx, account.Pacer, stream, offset) }
+	if expected.isProvisional() {
+		readChunk = readUncommittedChunk
+	}
 	findSets := feed.BindSetIndex(ctx, s.HLS, stream, account)
-	file, err = mp4.ScanFile(source.listChunks(ctx, account.Pacer), readChunk, findSets, isThumbnail, func(heldBytes int) error { return account.ChargeStep(ctx, heldBytes) })
+	reply.File, err = mp4.ScanFile(source.listChunks(ctx, account.Pacer), readChunk, findSets, isThumbnail, func(heldBytes int) error { return account.ChargeStep(ctx, heldBytes) })
 	if err != nil {
-		return nil, false, err
+		return reply, err
 	}
-	isIncomplete := !isThumbnail && source.checkEnd(source.GetOffset()) != nil
-	if isIncomplete {
-		header.Set(protocol.IncompleteHeader, "true")
-	}
-	isFinal := source.hasFixedStart && !isIncomplete && !file.IsProvisional && !file.NeedsEarlierSets
+	reply.isIncomplete = expected.isIncomplete() || !isThumbnail && source.checkEnd(source.GetOffset()) != nil
+	version := formatFileVersion(reply.File, reply.isIncomplete)
+	isFinal := source.hasFixedStart && !reply.isIncomplete && !reply.IsProvisional && !reply.NeedsEarlierSets
 	// A future end_time resolves to the end of an ended stream, which the next broadcast moves.
-	hasFixedEnd := isThumbnail || file.End >= source.limit && !requested.endTime.After(s.Reader.GetTime())
-	if isFinal && !hasFixedEnd && requested.acceptsRedirect {
-		file.Close()
-		return nil, false, unfixedURLError{offset: source.origin, broadcastOffset: read.LatestBroadcast, endOffset: file.End}
+	hasFixedEnd := isThumbnail || reply.End >= source.limit && !requested.endTime.After(s.Reader.GetTime())
+	reply.hasFixedBytes = isFinal && hasFixedEnd || expected != ""
+	canNameVersion := expected == "" && !isThumbnail && s.hasMinRelease5() // Release 4 refuses the parameter.
+	isRedirected := requested.acceptsRedirect && (isFinal || canNameVersion)
+	// A redirect sends no file that a client could resume.
+	reply.hasChanged = canNameVersion && s.earlyClips.recordFile(stream, requested, reply.formatEntityTag(), reply.hasFixedBytes || isRedirected)
+	target := unfixedURLError{offset: source.origin, broadcastOffset: read.LatestBroadcast, endOffset: reply.End}
+	if canNameVersion {
+		target.version = version
 	}
-	return file, isFinal && hasFixedEnd, nil
+	switch {
+	case expected != "" && expected != version:
+		err = protocol.Errorf(protocol.CodeConflict, "the range gives an MP4 file with %s=%s, not %.40q; request it without that parameter", fileVersionParameter, version, expected)
+	case isRedirected && (!reply.hasFixedBytes || reply.hasChanged):
+		err = target
+	}
+	if err != nil {
+		reply.Close()
+	}
+	return reply, err
 }
 
 // listChunks pauses pacer while it waits.
@@ -157,14 +185,14 @@ func (s *Server) readChunkAt(ctx context.Context, pacer *budget.Pacer, stream st
 	}
 }
 
-func writeMP4Header(w http.ResponseWriter, stream string, file *mp4.File, hasFixedBytes bool, requested *byteRange) (selected contentRange, err error) {
+func writeMP4Header(w http.ResponseWriter, stream string, file mp4Reply, requested *byteRange) (selected contentRange, err error) {
 	length, header, status := uint64(file.CountBytes()), w.Header(), http.StatusOK
-	entityTag := fmt.Sprintf(`"mp4-%d-%d-%d"`, file.Start, file.End, length)
+	entityTag := file.formatEntityTag()
 	selected = contentRange{0, length - 1, length}
-	if !hasFixedBytes && requested.skipsBytes() && requested.condition == "" {
-		return selected, newRangeConflictError("this URL may have named another MP4 file before; pass offset, and an end_offset that the stream has reached")
+	if (!file.hasFixedBytes || file.hasChanged) && requested.skipsBytes() && requested.condition == "" {
+		return selected, newRangeConflictError("this URL may have named another MP4 file before; start at byte 0, and follow the redirect")
 	}
-	if hasFixedBytes && requested != nil && cmp.Or(requested.condition, entityTag) == entityTag {
+	if file.hasFixedBytes && requested != nil && cmp.Or(requested.condition, entityTag) == entityTag {
 		selected, err = requested.resolve(length)
 		if err != nil {
 			return selected, err
@@ -173,9 +201,12 @@ func writeMP4Header(w http.ResponseWriter, stream string, file *mp4.File, hasFix
 		status = http.StatusPartialContent
 	}
 	header.Set("Accept-Ranges", "none")
-	if hasFixedBytes {
+	if file.hasFixedBytes {
 		header.Set("Accept-Ranges", "bytes")
 		header.Set("ETag", entityTag)
+	}
+	if file.isIncomplete {
+		header.Set(protocol.IncompleteHeader, "true")
 	}
 	header.Set("Cache-Control", "no-store")
 	header.Set("Content-Type", "video/mp4")

@@ -29,6 +29,8 @@ type unfixedURLError struct {
 	endOffset protocol.Offset
 	// joinDeadline replaces offset for a live read.
 	joinDeadline time.Time
+	// version is empty if the offsets alone name the MP4 file.
+	version fileVersion
 }
 
 func (e unfixedURLError) Error() string {
@@ -74,6 +76,9 @@ func writeDataError(w http.ResponseWriter, r *http.Request, err error) {
 	if fixed.endOffset != 0 {
 		query.Del("end_time")
 		query.Set("end_offset", fmt.Sprint(uint64(fixed.endOffset)))
+	}
+	if fixed.version != "" {
+		query.Set(fileVersionParameter, string(fixed.version))
 	}
 	w.Header().Set("Cache-Control", redirectCacheControl)
 	w.Header().Set("Location", "data?"+query.Encode()) // It is relative, since a proxy may have removed a prefix of the path.
