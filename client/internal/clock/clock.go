@@ -52,3 +52,10 @@ func (c WriteClock) ReadMilliseconds() int64 { return MeasureAge(c.origin).Milli
 func (c WriteClock) ConvertMilliseconds(reading int64) time.Time {
 	return c.origin.Add(time.Duration(reading) * time.Millisecond)
 }
+
+var bootID, bootTime = findBoot()
+
+// GetOrigin returns the uptime at which the clock read 0. Processes with the same id, if that is not empty, have the same uptime.
+func (c WriteClock) GetOrigin() (id string, uptimeMilliseconds int64) {
+	return bootID, c.origin.Sub(bootTime).Milliseconds()
+}

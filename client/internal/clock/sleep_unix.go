@@ -17,3 +17,13 @@ func measureSleep() time.Duration {
 	}
 	return time.Duration(total.Nano() - awake.Nano())
 }
+
+// findBoot returns the result of Read at the boot. The id is empty if either is unknown.
+func findBoot() (id string, startedAt time.Time) {
+	var uptime unix.Timespec
+	id, err := readBootID()
+	if err != nil || unix.ClockGettime(clockWithSleep, &uptime) != nil {
+		return "", Read()
+	}
+	return id, Read().Add(-time.Duration(uptime.Nano()))
+}

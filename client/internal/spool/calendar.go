@@ -11,11 +11,13 @@ import (
 const calendarStepMilliseconds = 250
 
 // calendar converts between the clock.WriteClock and the Unix milliseconds of a spool's records. Only the calendar
-// continues across a reboot. Within one process, its steps change no chunk's time.
+// continues across a reboot. Within one boot, its steps change no chunk's time.
 type calendar struct {
 	clock clock.WriteClock
-	// offsets is ascending. The first is that of this process's start, and applies to the records of earlier ones.
+	// offsets is ascending. The first also applies to all earlier records.
 	offsets []calendarOffset
+	// savedOffset is the last of the offsets that this process has saved.
+	savedOffset calendarOffset
 }
 
 // calendarOffset is the calendar minus the clock.WriteClock, for the records from start on.
@@ -25,7 +27,7 @@ type calendarOffset struct {
 }
 
 func newCalendar(writeClock clock.WriteClock) calendar {
-	return calendar{writeClock, []calendarOffset{{0, time.Now().UnixMilli() - writeClock.ReadMilliseconds()}}}
+	return calendar{clock: writeClock, offsets: []calendarOffset{{0, time.Now().UnixMilli() - writeClock.ReadMilliseconds()}}}
 }
 
 // convertToCalendar returns the time to store in the record at start, which replaces any later ones.
@@ -39,6 +41,13 @@ func (c *calendar) convertToCalendar(start Position, reading int64, now time.Tim
 		return 0
 	}
 	return reading + offset
+}
+
+// markSaved reports whether the offsets have changed since its last call.
+func (c *calendar) markSaved() (hasChanged bool) {
+	previous := c.savedOffset
+	c.savedOffset = c.offsets[len(c.offsets)-1]
+	return c.savedOffset != previous
 }
 
 // convertToClock returns the reading for the record at start, or 0 if its time is absent or too old.

@@ -34,7 +34,10 @@ func openWithLockTimeout(files FileSystem, directory, stream string, input *io.S
 	if err != nil {
 		return nil, fmt.Errorf("lock the directory, which only one publisher may use: %w", err)
 	}
-	s := &Spool{files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1), isUpload: input != nil, calendar: newCalendar(clock.NewWriteClock())}
+	s := &Spool{
+		files: files, directory: directory, stream: stream, lockFile: lockFile, syncSlot: make(chan struct{}, 1), isUpload: input != nil,
+		calendar: newCalendar(clock.NewWriteClock()), readCalendar: time.Now,
+	}
 	err = s.recoverState(input)
 	if err != nil {
 		s.CloseFiles()
@@ -56,6 +59,7 @@ func (s *Spool) recoverState(input *io.SectionReader) (err error) {
 		return err
 	}
 	if len(s.fileStarts) > 0 {
+		s.loadCalendar()
 		err := s.recoverLastFile()
 		if err != nil {
 			return err

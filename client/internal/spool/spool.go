@@ -25,6 +25,7 @@ import (
 //	session.backup        a copy that is written first, and read if session.json is torn or corrupt; alone, it records a finished upload
 //	watermark             the synced position and its CRC-32C, both big-endian; absent in version 1
 //	acked                 the acks since the manifest was written; optional
+//	calendar              a calendarContent; optional
 //	times                 write times of version 3; ignored
 //	POSITION.chunks       chunkRecords, the first of which starts at the 20-digit POSITION
 //	unacked-*, damaged-*  the files of an Export; only the user deletes them
@@ -43,6 +44,7 @@ const (
 	BackupFileName    = "session.backup"
 	WatermarkFileName = "watermark"
 	AckedFileName     = "acked"
+	calendarFileName  = "calendar"
 	timesFileName     = "times"
 	chunkFileFormat   = "%020d.chunks"
 	exportPrefix      = "unacked-"
@@ -72,6 +74,9 @@ type Spool struct {
 
 	// HasGap reports that the previous process stopped with HasUnspooledChunks.
 	HasGap bool
+
+	// readCalendar is time.Now, except in tests.
+	readCalendar func() time.Time
 
 	// writeFileBytes belongs to AppendChunk.
 	writeFileBytes int64
@@ -140,8 +145,15 @@ func (s *Spool) writeRecord(chunk protocol.Chunk) error {
 	}
 	s.mutex.Lock()
 	synced := s.synced
-	chunk.Time = s.calendar.convertToCalendar(chunk.Offset, chunk.Time, time.Now())
+	chunk.Time = s.calendar.convertToCalendar(chunk.Offset, chunk.Time, s.readCalendar())
+	var changed calendarContent
+	if s.calendar.markSaved() {
+		changed = s.calendar.exportOffsets(s.session.AckedPosition)
+	}
 	s.mutex.Unlock()
+	if changed.Offsets != nil {
+		s.saveCalendar(changed)
+	}
 	encoded := encodeRecord(chunkRecord{chunk, chunk.Offset - synced})
 	err := s.files.Write(s.writeFile, encoded, s.writeFileBytes)
 	if err != nil {
@@ -354,7 +366,8 @@ func (s *Spool) deleteSession() error {
 		s.watermarkFile = nil
 	}
 	_ = s.ackedFile.Close() // Windows cannot delete an open file.
-	err = cmp.Or(s.files.removeIfPresent(s.getPath(timesFileName)), s.files.removeIfPresent(s.getPath(AckedFileName)), s.removeManifest())
+	err = cmp.Or(s.files.removeIfPresent(s.getPath(timesFileName)), s.files.removeIfPresent(s.getPath(calendarFileName)),
+		s.files.removeIfPresent(s.getPath(AckedFileName)), s.removeManifest())
 	if err != nil {
 		return err
 	}
