@@ -10,7 +10,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1611 | A late reader loses AAC with a program config element | ffmpeg sends the element once, only direct ingest repeats it, and [only a node searches for it](bugs/k1611-late-reader-of-surround-aac.md). | `media.TestKnownIssueClientThatJoinsAPipeLateHasAACWithAProgramConfigElement` |
 | K1940 | A pause of the video after an open or large GOP stalls `live.m3u8` | `pictureGroup` can repeat only the pictures since an IDR frame, up to 4 MiB. | `llhls.TestKnownIssuePauseAfterAnOpenGOPIsFilled` |
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
-| K1630 | A calendar step shifts a spooled backlog | The spool stores only calendar times across a restart. | None |
+| K1630 | A calendar step at a reboot shifts a spooled backlog | [No other clock spans a reboot](bugs/k1630-calendar-step-before-a-restart.md). | `spool.TestKnownIssueCalendarStepAtARebootChangesNoTime` |
 | K1920 | SRT on a slow link with a short queue loses some packets | [The queue overflows before it shows a delay](bugs/k1920-srt-on-a-short-queue.md). | `srt.TestKnownIssueSlowLinkWithAShortQueueLosesNoPacket` |
 | K1658 | A wrong clock cuts a node off | Peers' certificates are checked by the node's own clock. | None |
 | K1660 | A session that was closed as new gets `overloaded` | Otherwise [an overload would not end](bugs/k1660-closed-session-is-new.md). | None |

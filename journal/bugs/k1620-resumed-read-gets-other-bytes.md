@@ -19,5 +19,4 @@ A raw read whose start is still provisional after 3 s is `unavailable`.
 
 **Cost.** A player's first request takes one more round trip and lookup. Below the minimum release 5 no redirect names a broadcast, so a player that reconnects in an earlier one stops at its end.
 
-**Still open (K1842).** An MP4 file that was marked as incomplete has the URL of the complete one, and wget sends no `If-Range`.
-ffmpeg's `-reconnect_streamed` requests a file without `Accept-Ranges` anew, and a browser cannot continue one ([K1860](k1860-browser-cannot-continue-an-mp4-file.md)). wget also takes an orderly close within a chunked body for its end. No reply can prevent either.
+**Still open.** An MP4 file that was not final is [K1842](k1842-mp4-that-is-not-final.md). wget takes an orderly close within a chunked body for its end, which no reply can prevent.

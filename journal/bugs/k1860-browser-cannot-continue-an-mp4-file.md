@@ -11,6 +11,6 @@ The test also showed that a future `end_time` on an ended stream passed for a fi
 |---|---|
 | The whole file with 200, for all clients or only for browsers | They join two files if the stream has grown. |
 | Ranges for any ended stream | The next broadcast extends the same URL. |
-| Redirect also a file whose last picture may continue | The target can gain that picture, and an earlier end would omit acked frames. It stays in K1842, as does an incomplete file, whose target would lose that header. |
+| Redirect also a file whose last picture may continue | The target can gain that picture, and an earlier end would omit acked frames. An incomplete file's target would lose that header. [K1842](k1842-mp4-that-is-not-final.md) added a parameter for both. |
 
 **Test.** `TestMP4WithoutAnEndIsResumedThroughItsRedirect`. **Cost.** A player's first request scans the range once more, which doubles its time to the first byte.
