@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/covey-live/baton/internal/core/directinput"
 	"github.com/covey-live/baton/internal/media"
+	"github.com/covey-live/baton/protocol"
 )
 
 func TestInputThatWaitsForATakeoverHasTheTimeAtWhichItWasRead(t *testing.T) {
@@ -23,5 +25,54 @@ func TestInputThatWaitsForATakeoverHasTheTimeAtWhichItWasRead(t *testing.T) {
 		c.reconnectOwner(1 << 30)
 		require.EqualValues(t, testChunkBytes, c.endStream())
 		require.WithinDuration(t, readAt, time.UnixMilli(c.readRecord().SealedLast.Time), 3*commitPollInterval)
+	})
+}
+
+// The shorter outage ends within resumeTimeout, and the longer one detaches the session.
+func TestInputDuringALeaseRetryHasTheTimeOfItsArrival(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	for _, outage := range []time.Duration{9 * time.Second, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startSimulatedCluster(t)
+			sink := c.openSink(func(error) {})
+			var startedAt time.Time
+			c.loop.Run(func() { startedAt = c.world.WallTime() })
+			c.isolateOwner()
+			time.AfterFunc(outage, func() { c.reconnectOwner(1 << 30) })
+			const chunkCount = int(8 * time.Second / interval)
+			for index, origin := 0, time.Now(); index < chunkCount; index++ {
+				time.Sleep(time.Until(origin.Add(time.Duration(index) * interval)))
+				require.NoError(t, sink.WriteChunk(media.Chunk{Payload: make([]byte, testChunkBytes)}))
+			}
+			require.Equal(t, outage > resumeTimeout, protocol.GetCode(sink.Close(nil)) == protocol.CodeNoQuorum)
+			time.Sleep(outage)
+			require.EqualValues(t, chunkCount*testChunkBytes, c.endStream())
+			require.WithinDuration(t, startedAt.Add(time.Duration(chunkCount-1)*interval), time.UnixMilli(c.readRecord().SealedLast.Time), 3*commitPollInterval)
+		})
+	}
+}
+
+// A takeover or an end would otherwise take the session for one that has committed its input.
+func TestProbeCountsNoWaitForInputDuringALeaseRetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSimulatedCluster(t)
+		s := c.openSink(func(error) {}).(*session)
+		getWait := func() time.Duration {
+			return s.answerProbe(&directinput.Probe{CanWait: true}, s.request, nil).InputWait
+		}
+		c.isolateOwner()
+		require.NoError(t, s.WriteChunk(media.Chunk{Payload: make([]byte, testChunkBytes)}))
+		<-s.connection.Done()
+		require.NoError(t, s.WriteChunk(media.Chunk{Payload: make([]byte, testChunkBytes)}))
+		s.request.InputWait.SetRunning(true)
+		time.Sleep(commitPollInterval)
+		require.Zero(t, getWait())
+		c.reconnectOwner(1 << 30)
+		s.waitForRetry()
+		require.Zero(t, getWait())
+		time.Sleep(commitPollInterval)
+		require.Equal(t, commitPollInterval, getWait())
+		require.NoError(t, s.Close(nil))
+		require.EqualValues(t, 2*testChunkBytes, c.endStream())
 	})
 }

@@ -52,6 +52,9 @@ type session struct {
 	// A chunk without a payload is in the spool.
 	unacked []protocol.Chunk
 	written protocol.Offset
+	// received exceeds written by the chunks in retryQueue.
+	received   protocol.Offset
+	retryQueue retryQueue
 	// keyframeOffset is that of the last keyframe below unacked, or nil.
 	keyframeOffset *protocol.Offset
 	progress       inputProgress
@@ -75,12 +78,13 @@ type session struct {
 func (h *handler) startSession(hello ingest.Hello, request media.Request) (*session, error) {
 	s := &session{handler: h, logger: h.newLogger(request), hello: hello, startedAt: time.Now()}
 	s.largeInputs, s.disconnect = &h.largeInputs, request.Disconnect
+	s.retryQueue.changed.L = &s.retryQueue.mutex
 	s.register(request)
 	err := s.acquireLease()
 	if err != nil {
 		s.unregister()
 	}
-	s.epoch, s.written = s.connection.GetEpoch(), s.hello.AckedOffset
+	s.epoch, s.written, s.received = s.connection.GetEpoch(), s.hello.AckedOffset, s.hello.AckedOffset
 	if s.written > 0 {
 		s.joins.JoinAll()
 	}
@@ -108,7 +112,7 @@ func (s *session) answerProbe(probe *directinput.Probe, request media.Request, h
 		request.Disconnect(media.GracefulError{Cause: protocol.Errorf(probe.DisconnectReason, "an end or another encoder has stopped this connection to stream %q", request.Stream)})
 	}
 	reply := s.progress.buildReply()
-	reply.InputWait, reply.Host, reply.IsComplete = request.InputWait.GetElapsed(), host, s.isComplete.Load()
+	reply.InputWait, reply.Host, reply.IsComplete = s.retryQueue.measureInputWait(request.InputWait), host, s.isComplete.Load()
 	if request.Conn == nil {
 		reply.Backlog = 0 // An SRT caller sends nothing after its close.
 	}
@@ -121,19 +125,34 @@ func (s *session) answerProbe(probe *directinput.Probe, request media.Request, h
 func (s *session) HasEarlierInput() bool { return s.hasEarlierInput }
 
 func (s *session) WriteChunk(input media.Chunk) error {
+	chunk := protocol.NewChunk(s.received, s.joins.MarkPackets(input.Payload))
+	chunk.Timestamp, chunk.Flags = input.Timestamp, input.Flags
+	chunk.SetWriteClock(s.readClock())
+	s.received = chunk.End()
+	isQueued, err := s.enqueueDuringRetry(chunk)
+	if isQueued {
+		return err
+	}
+	return cmp.Or(err, s.storeChunk(chunk, s.startRetry))
+}
+
+// storeChunk calls resume last, if the connection has closed with a retryable error.
+func (s *session) storeChunk(chunk protocol.Chunk, resume func(cause error)) error {
 	if cause := s.revocation.Load(); cause != nil && !s.isFenced {
 		s.stopAtRevocation(*cause)
 	}
-	chunk := protocol.NewChunk(s.written, s.joins.MarkPackets(input.Payload))
-	chunk.Timestamp, chunk.Flags = input.Timestamp, input.Flags
-	chunk.SetWriteClock(s.readClock())
 	s.unacked, s.written = append(s.unacked, chunk), chunk.End()
 	s.progress.addChunk(chunk.ChunkHeader)
 	if s.detachCause != nil {
 		return s.spoolLastChunk()
 	}
 	_ = s.connection.Write(chunk) // releaseCommitted returns the same error.
-	s.maintainLease()
+	switch err := s.releaseCommitted(); {
+	case canResume(err):
+		resume(err)
+	case err != nil:
+		s.detach(err)
+	}
 	return nil
 }
 
@@ -168,6 +187,7 @@ func (s *session) Close(cause error) error {
 	s.unbind()
 	s.ReleaseInput()
 	s.SetQueuedBytes(0)
+	s.waitForRetry()
 	s.waitForCommits()
 	if s.detachCause == nil {
 		s.closeConnection(cause)
@@ -205,9 +225,13 @@ func (s *session) unregister() {
 // maintainLease releases committed chunks. If the connection has closed, it resumes or detaches the session.
 func (s *session) maintainLease() {
 	err := s.releaseCommitted()
-	if err == nil {
-		return
+	if err != nil {
+		s.resumeOrDetach(err)
 	}
+}
+
+// resumeOrDetach takes the error with which the connection has closed.
+func (s *session) resumeOrDetach(err error) {
 	for deadline := time.Now().Add(resumeTimeout); canResume(err) && time.Now().Before(deadline); {
 		time.Sleep(resumeRetryInterval)
 		err = s.acquireLease()
