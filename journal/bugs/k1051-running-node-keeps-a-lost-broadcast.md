@@ -11,3 +11,6 @@ for each stream, with another key in the chunk caches, and HLS clears its caches
 **Tests.** `TestRunningNodeForgetsABroadcastWhoseRecordWasLost`, `TestPlaylistOmitsTheIndexOfALostBroadcast`.
 
 **Cost.** Caches are cold after an accepted loss. A CDN keeps the segments that it has, and a reader that continues at its old offset is not told of the loss (`TestKnownIssueReaderOfALostBroadcastGetsNoByteOfTheNext`).
+
+**Still open.** A request names only a stream and an offset, and both repeat after the loss. A fix would put the broadcast's first epoch into segment URLs and into the resumed read of both clients.
+It was not tried, and would not cover a plain `offset` or `Range`.

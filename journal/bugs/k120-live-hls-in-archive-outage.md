@@ -9,4 +9,6 @@ Rejected: storing both results in descriptors, a format change that would not he
 
 **Test.** `TestLiveHLSNeedsOnlyTheBytesOfItsWindow`. **Cost:** during an outage, a node without a cached index may give a lower target duration than the others.
 
-That cost is still open (`TestKnownIssueArchiveOutageKeepsTheTargetDuration`). Only a duration in each descriptor could remove it.
+That cost is still open (`TestKnownIssueArchiveOutageKeepsTheTargetDuration`). It needs `survives_site_loss`, since other segments keep two copies.
+A duration in each descriptor would remove it, and so would copies that stay for 5 minutes after the upload. Neither was tried: `markArchived` drops the copies in the same
+write that records the upload, so the second needs a further step in the repair and in the simulator's oracle.

@@ -38,3 +38,14 @@ No rule can date both such an input and a slow or stopped clock correctly, since
 `TestKnownIssueSealedSegmentKeepsTheDelayOfItsInput` shows it.
 
 **Closed** by [a new definition](../chunk-times.md): a time is that of the receipt, and never changes. The rules and tests named above are deleted; `internal/core/read/dates_test.go` has their successors.
+
+## Direct input during a lease retry
+
+**Found by** a review (a model). Under that definition, a node that read no direct input for the 10 s of a lease retry dated it late by up to that time.
+
+**Fix.** A goroutine retries while the session keeps reading and dating chunks, into a queue of up to 16 MiB within the 256 MiB of detached input.
+A first version let probes see those reads. A takeover or an end would then have taken a session with queued input for one that had committed it, so probes count no wait and no input until the queue is empty.
+
+**Tests.** `TestInputDuringALeaseRetryHasTheTimeOfItsArrival`, `TestProbeCountsNoWaitForInputDuringALeaseRetry`. **Cost.** That memory, and one uncontended lock per chunk.
+
+**Still open.** Input behind a full window or buffer, or behind `--max-backlog` (`TestKnownIssueInputBehindAFullWindowHasTheTimeOfItsArrival`). Any bound on memory leaves some input unread.
