@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/covey-live/baton/internal/auth"
 	"github.com/covey-live/baton/internal/serverkit/budget"
@@ -22,7 +23,7 @@ const (
 type connectionKey struct{}
 
 func attachConnection(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, conn)
+	return context.WithValue(context.WithValue(ctx, longReplyCountKey{}, new(atomic.Int32)), connectionKey{}, conn)
 }
 
 func getConnection(r *http.Request) net.Conn {

@@ -20,7 +20,7 @@ var ApplicationProtocols = []string{"h2", "http/1.1", "http/1.0"}
 // newHTTP2Config has the smallest buffers that the protocol allows, since no request has a large body.
 func newHTTP2Config() *http.HTTP2Config {
 	// A player of live.m3u8 has up to three requests at once.
-	const maxStreams = 250
+	const maxStreams = 100
 	return &http.HTTP2Config{
 		MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10, WriteByteTimeout: replyTimeout,
 	}

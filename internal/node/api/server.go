@@ -110,7 +110,7 @@ func (s *Server) registerRoutes(mux *http.ServeMux) {
 	addRoute(mux, "POST /v1/streams/{name}/key/reset", s.handleResetKey, "generation")
 	addRoute(mux, "POST /v1/streams/{name}/end", s.handleEndStream, "epoch")
 	addRoute(mux, "POST /v1/streams/{name}/read-token", s.handleReadToken)
-	addRoute(mux, "GET /v1/streams/{name}/data", s.stopAtDeletion(s.handleStreamData), "offset", "follow", "format", "start", "start_time", "end_offset", "end_time", "live", "live_log", broadcastOffsetParameter, joinDeadlineParameter, fileVersionParameter)
+	addRoute(mux, "GET /v1/streams/{name}/data", separateLongReplies(s.stopAtDeletion(s.handleStreamData)), "offset", "follow", "format", "start", "start_time", "end_offset", "end_time", "live", "live_log", broadcastOffsetParameter, joinDeadlineParameter, fileVersionParameter)
 	addRoute(mux, "GET /v1/streams/{name}/watch", s.handleReaderWatch, "node", "padding", "reader_id")
 	// This handler checks its parameters itself, to report an error in a frame.
 	mux.HandleFunc("GET /v1/streams/{name}/publish", s.handlePublish)

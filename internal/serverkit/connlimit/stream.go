@@ -26,7 +26,21 @@ func OpenStream(conn net.Conn, abort func()) net.Conn {
 		return opened
 	}
 	l := carrier.limiter
-	return &connection{Conn: opened, limiter: l, idle: &l.idleStreams, carrier: carrier, untrack: l.trackIdle(&l.idleStreams, opened)}
+	// Each request leaves memory on its connection, so an eviction closes that too unless it has an active one.
+	evicted := stream{conn, func() {
+		abort()
+		carrier.closeIfIdle()
+	}}
+	return &connection{Conn: opened, limiter: l, idle: &l.idleStreams, carrier: carrier, untrack: l.trackIdle(&l.idleStreams, evicted)}
+}
+
+func (c *connection) closeIfIdle() {
+	c.mutex.Lock()
+	isIdle := c.state == stateIdle
+	c.mutex.Unlock()
+	if isIdle {
+		c.Close()
+	}
 }
 
 // addActiveStreams changes the count of the active streams of c by delta.

@@ -1,6 +1,7 @@
 package connlimit
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,12 +26,18 @@ func TestConnectionIsNotEvictedWhileAStreamIsActive(t *testing.T) {
 	require.False(t, isOpen(carrier))
 }
 
-func TestIdleStreamsDisplaceOnlyEachOther(t *testing.T) {
-	_, carrier := openConnection(t, openListener(t, New(100, 8, nil), nil))
+func TestIdleStreamsDisplaceOnlyEachOtherAndTheirIdleConnections(t *testing.T) {
+	listener := openListener(t, New(100, 100, nil), nil)
+	_, idle := openConnection(t, listener)
+	_, active := openConnection(t, listener)
+	_, other := openConnection(t, listener)
+	require.NoError(t, Activate(OpenStream(active, func() {}), PriorityLow))
 	var abortedIndexes []int
 	for index := range maxIdleStreams + 2 {
-		OpenStream(carrier, func() { abortedIndexes = append(abortedIndexes, index) })
+		OpenStream([]net.Conn{idle, active, other}[min(index, 2)], func() { abortedIndexes = append(abortedIndexes, index) })
 	}
 	require.Equal(t, []int{0, 1}, abortedIndexes)
-	require.True(t, isOpen(carrier))
+	require.False(t, isOpen(idle))
+	require.True(t, isOpen(active))
+	require.True(t, isOpen(other))
 }
