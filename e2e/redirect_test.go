@@ -31,10 +31,17 @@ func (c testCluster) createFirstNodeConfig() client.Config {
 
 // loadFirstNode publishes 64 Mbps there until the test ends, which exceeds a node's margin of 48 Mbps.
 func (c testCluster) loadFirstNode() {
+	var publishers []*client.Publisher
 	for index := range 8 {
 		publisher, err := client.NewPublisher(c.createFirstNodeConfig(), fmt.Sprint("load-", index), client.PublisherOptions{})
 		require.NoError(c.t, err)
 		c.t.Cleanup(func() { _ = publisher.Close() }) // It has unacked bytes.
+		// The load starts once all have sessions, since a late one would be redirected too.
+		_, err = publisher.Write([]byte{0})
+		require.NoError(c.t, errors.Join(err, publisher.Flush(c.t.Context())))
+		publishers = append(publishers, publisher)
+	}
+	for _, publisher := range publishers {
 		go func() {
 			payload := generateRandomBytes(100_000)
 			for ticks := time.Tick(100 * time.Millisecond); c.t.Context().Err() == nil; <-ticks {

@@ -35,3 +35,19 @@ Delays are p99s in ms. Every run was valid, without a violation. The ranges over
 | `small-streams` | Acks of moved streams | 461, 423, 424 | 476, 438, 432 |
 | | CPU seconds | 179, 160, 145 | 186, 151, 163 |
 | `narrow-uplinks` | Acks after a reset | 1,730, 1,734, 1,735 | 1,733, 1,759, 1,759 |
+
+## The fixes of frames, preemption and the uplink
+
+`scripts/bench-quick` of each commit ran three times, alternately, on an otherwise idle virtual machine with 32 cores of AMD EPYC. Its host withheld CPU time in the last pair.
+Delays are p99s in ms. Every run was valid, without a violation. The ranges overlap.
+
+| Workload | Figure | `dd3d0a10` | `8ce05866` |
+|---|---|---|---|
+| `region-loss` | Acks of moved streams | 776, 832, 720 | 817, 823, 753 |
+| | CPU seconds | 97, 85, 93 | 84, 89, 96 |
+| `slow-servers` | Acks of moved streams | 861, 1,541, 868 | 808, 897, 796 |
+| | Acks in slow cities | 997, 1,303, 1,125 | 977, 869, 1,498 |
+| `small-streams` | Acks of moved streams | 417, 409, 426 | 407, 410, 429 |
+| | CPU seconds | 147, 144, 161 | 146, 155, 162 |
+| `narrow-uplinks` | Acks after a reset | 1,734, 1,756, 1,746 | 1,764, 1,733, 1,765 |
+| | Acks after a return to the same node | 2,551, 2,564, 2,575 | 2,570, 2,611, 2,620 |
