@@ -54,3 +54,6 @@ The packet benchmarks ran before and after these changes and those of K2031, on 
 | The group `unequal` of `two-modems`, run side by side | 626, 636, 655, 668, 648, 815, 705 | 715, 735; 1,335; 729, 717, 690, 733 |
 
 Only the last row has the final code. It is about 60 ms higher at the median, and the cause was not found: no single change accounted for it. The other rows lack the changes for an unused path.
+
+With the final code, before and after: `varied-uplinks` had 727 and 959 at 1% loss, 801 and 741 behind the 10 ms queue, 2,045 and 2,184 at 300 ms, and 5,338 and 5,411 at 600 ms, in one run each.
+`silent-drop` recovered within 724 and 709 ms, and `full-uplink` had no move. `stream-start` had 756, 698 and 836 before, and 723 and 707 after. Its runs with a harness lag above 30 ms are left out: one before, with 889, and two after, with 1,204 and 5,148.
