@@ -3,6 +3,7 @@
 package main
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,6 +63,16 @@ func TestPlaybooksRefuseWithoutAChange(t *testing.T) {
 			f.requireSuccess("install.yaml")
 			require.Subset(t, listHosts("ready", f.requireSuccess("check.yaml").tasks...), stubHosts)
 		})
+	})
+	t.Run("a failed disk does not prevent a rotation", func(t *testing.T) {
+		f := startStubFleet(t, toolsDirectory, os.Getenv(oldestAnsibleVariable), installed)
+		// The disk of mil/1 fails. The new configuration of sto/1 names a disk that has failed.
+		f.run(`for path in hosts/127.0.0.12/var/lib/baton hosts/127.0.0.13/mnt; do mount -t tmpfs -o ro disk $path; done
+			mkdir -p cluster/overrides; echo 'data_directory: /mnt' >cluster/overrides/sto.yaml; cp hosts/127.0.0.13/etc/baton/node.crt earlier.crt`)
+		run := f.runPlaybook("distribute.yaml")
+		require.Error(t, run.err, "%s", run.output)
+		require.Contains(t, run.output, "/mnt is not a writable directory")
+		f.run("cmp cluster/nodes/mil/1/node.crt hosts/127.0.0.12/run/loaded.crt; cmp earlier.crt hosts/127.0.0.13/etc/baton/node.crt")
 	})
 	t.Run("install-files refuses another cluster", func(t *testing.T) {
 		f := startStubFleet(t, toolsDirectory, "", installed)

@@ -24,10 +24,13 @@ type clusterIdentity struct {
 	directory string
 	// configuredIDs is the ID in config.ClusterIDFileName or, without that file, those of listDerivedIDs.
 	configuredIDs []string
+	// storedIDs is the IDs of the markers that the check has found.
+	storedIDs []string
 }
 
 // checkClusterIdentity refuses a data directory that is marked for another cluster, or used and not marked. It writes nothing.
-func checkClusterIdentity(settings config.Node) (clusterIdentity, error) {
+// knownIDs stand for its markers: if one is that of the configuration, the directory is not read.
+func checkClusterIdentity(settings config.Node, knownIDs ...string) (clusterIdentity, error) {
 	identity := clusterIdentity{directory: settings.DataDirectory}
 	clusterID, err := config.ReadClusterID(filepath.Dir(settings.InitialMapFile))
 	if err != nil {
@@ -41,18 +44,18 @@ func checkClusterIdentity(settings config.Node) (clusterIdentity, error) {
 	if clusterID.Value != "" {
 		identity.configuredIDs = []string{clusterID.Value}
 	}
-	storedIDs, err := config.ListClusterMarkers(settings.DataDirectory)
-	if err != nil {
-		return identity, err
-	}
 	isOwnID := func(id string) bool {
 		return id == clusterID.Value || clusterID.GeneratedAt.IsZero() && slices.Contains(derivedIDs, id)
 	}
-	if slices.ContainsFunc(storedIDs, isOwnID) {
+	if slices.ContainsFunc(knownIDs, isOwnID) {
 		return identity, nil
 	}
-	if len(storedIDs) > 0 {
-		return identity, identity.newRefusal(fmt.Sprintf("belongs to another cluster: it has cluster_id=%s, expected %s", storedIDs[0], identity.configuredIDs[0]))
+	identity.storedIDs, err = config.ListClusterMarkers(settings.DataDirectory)
+	if err != nil || slices.ContainsFunc(identity.storedIDs, isOwnID) {
+		return identity, err
+	}
+	if len(identity.storedIDs) > 0 {
+		return identity, identity.newRefusal(fmt.Sprintf("belongs to another cluster: it has cluster_id=%s, expected %s", identity.storedIDs[0], identity.configuredIDs[0]))
 	}
 	isUsed, err := isDirectoryUsed(settings.DataDirectory)
 	if isUsed {
@@ -130,15 +133,16 @@ func (c clusterIdentity) writeMarkers() error {
 
 // refreshClusterMarkers precedes the first write of a start, and follows a reload of the credentials.
 func (n *node) refreshClusterMarkers() error {
-	identity, err := checkClusterIdentity(n.settings)
+	identity, err := checkClusterIdentity(n.settings, n.clusterIDs...)
 	if err != nil {
 		return err
 	}
+	n.clusterIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.clusterIDs, identity.storedIDs, identity.configuredIDs))))
 	return identity.writeMarkers()
 }
 
-// checkReloadedCluster writes nothing, so that a full or failed disk does not prevent a rotation.
+// checkReloadedCluster needs no data directory for this cluster's files, so that a full or failed disk does not prevent a rotation.
 func (n *node) checkReloadedCluster() error {
-	_, err := checkClusterIdentity(n.settings)
+	_, err := checkClusterIdentity(n.settings, n.clusterIDs...)
 	return err
 }

@@ -126,3 +126,26 @@ func TestReinstalledClusterRefusesTheEarlierDataDirectory(t *testing.T) {
 	require.NoError(t, clusterIdentity{directory: settings.DataDirectory, configuredIDs: derivedIDs}.writeMarkers())
 	require.ErrorContains(t, markDataDirectory(settings), "it has cluster_id="+derivedIDs[0])
 }
+
+// A file in place of the directory is unreadable even for root.
+func TestReloadChecksTheClusterWithoutTheDataDirectory(t *testing.T) {
+	for _, hasIDFile := range []bool{true, false} {
+		directory, own := provisionCluster(t, filepath.Join(t.TempDir(), "data"))
+		_, other := provisionCluster(t, own.DataDirectory)
+		if !hasIDFile {
+			require.NoError(t, os.Remove(filepath.Join(directory, config.ClusterIDFileName)))
+		}
+		n := &node{settings: own}
+		require.NoError(t, n.refreshClusterMarkers())
+		require.NoError(t, os.RemoveAll(own.DataDirectory))
+		require.NoError(t, os.WriteFile(own.DataDirectory, nil, 0o600))
+
+		n.settings.Peer.CAFile = other.Peer.CAFile
+		require.NoError(t, n.checkReloadedCluster(), "another CA, has_id_file=%v", hasIDFile)
+		require.Error(t, n.refreshClusterMarkers())
+		n.settings.SigningKeysFile = other.SigningKeysFile
+		require.NoError(t, n.checkReloadedCluster(), "then other signing keys, has_id_file=%v", hasIDFile)
+		n.settings = other
+		require.Error(t, n.checkReloadedCluster(), "another cluster, has_id_file=%v", hasIDFile)
+	}
+}
