@@ -1,6 +1,11 @@
 package demux
 
-import "github.com/covey-live/baton/internal/media/mpegts"
+import (
+	"slices"
+
+	"github.com/covey-live/baton/internal/media/mpegts"
+	"github.com/covey-live/baton/protocol"
+)
 
 const (
 	// defaultPictureTicks is the distance of pictures until the timestamps show it.
@@ -60,6 +65,8 @@ type timeJump struct {
 	isActive, isFirst bool
 	// startTicks is its time.
 	startTicks, offsetTicks int64
+	// errorTicks is the part of offsetTicks that the clock has not removed.
+	errorTicks int64
 	// baseTicks and baseHeaderTicks belong to the last timestamp before it, or else to itself.
 	baseTicks, baseHeaderTicks int64
 }
@@ -166,12 +173,25 @@ func (d *Demuxer) detectJump(t *track, next timestamp, ticks, headerStepTicks in
 	if !isJump || times.nextReasons&awaitsReturn != 0 {
 		return isJump
 	}
-	times.jump = timeJump{isActive: true, startTicks: ticks, offsetTicks: offsetTicks, baseTicks: times.ticks, baseHeaderTicks: times.last.headerTicks}
-	isPause := times.last.receiptTime != 0 && offsetTicks > 0 && headerStepTicks-(next.receiptTime-times.last.receiptTime)*(mpegts.ClockRate/1000) < offsetTicks/2
-	if !isPause && (errorTicks >= minJumpTicks || (hasDuration && errorTicks <= -minJumpTicks)) {
+	times.jump = timeJump{isActive: true, startTicks: ticks, offsetTicks: offsetTicks, errorTicks: errorTicks, baseTicks: times.ticks, baseHeaderTicks: times.last.headerTicks}
+	if !times.hasReceiptPause(next, headerStepTicks, offsetTicks) && (errorTicks >= minJumpTicks || (hasDuration && errorTicks <= -minJumpTicks)) {
 		times.nextReasons |= awaitsReturn
 	}
 	return true
+}
+
+// hasReceiptPause reports whether the time of receipt explains why next is offsetTicks after its expected time.
+func (t *trackTimes) hasReceiptPause(next timestamp, headerStepTicks, offsetTicks int64) bool {
+	return t.last.receiptTime != 0 && offsetTicks > 0 && headerStepTicks-(next.receiptTime-t.last.receiptTime)*(mpegts.ClockRate/1000) < offsetTicks/2
+}
+
+// isFirstPictureBehind reports whether next, the second timestamp of a session's video, shows that the first was too low.
+// The clock allows a long pause to a single track, and does not know that the declared audio is missing from it.
+func (d *Demuxer) isFirstPictureBehind(t *track, next timestamp, headerStepTicks int64) bool {
+	_, hasOther := d.findOtherEnd(t)
+	return t.index == VideoTrack && headerStepTicks > mpegts.MaxStepTicks && headerStepTicks <= mpegts.MaxPauseTicks &&
+		len(d.entries) > FirstAudioTrack && !hasOther && !t.times.hasReceiptPause(next, headerStepTicks, headerStepTicks) &&
+		slices.ContainsFunc(d.marks, func(mark protocol.ChunkHeader) bool { return startsSession(mark.Flags) })
 }
 
 func (t *track) hasFrameDurations() bool { return t.format != nil && t.format.SampleRate > 0 }
@@ -186,7 +206,7 @@ func (d *Demuxer) undoJump(t *track, next timestamp, headerStepTicks int64) (has
 		hasReturned = false
 	}
 	if jump.isFirst {
-		hasReturned = jump.baseTicks-ticks > mpegts.MaxReorderTicks && jump.baseTicks-ticks < mpegts.MaxStepTicks
+		hasReturned = (jump.baseTicks-ticks > mpegts.MaxReorderTicks && jump.baseTicks-ticks < mpegts.MaxStepTicks) || d.isFirstPictureBehind(t, next, headerStepTicks)
 	}
 	// After frames that were passed on far ahead, the clock must remove the return instead.
 	isCorrectable := times.nextReasons&awaitsReturn != 0 || times.endTicks-ticks <= mpegts.MaxReorderTicks
@@ -267,7 +287,7 @@ func (d *Demuxer) checkPresentationDelay(t *track, removedTicks int64) {
 // removeUnconfirmedJumps is for the end of a session, which ingest also marks when the timestamps return at a keyframe.
 func (d *Demuxer) removeUnconfirmedJumps(t *track) {
 	if jump := t.times.jump; !jump.isFirst {
-		d.endJump(t, func(frame *Frame) { frame.shiftTimes(-jump.offsetTicks) })
+		d.endJump(t, func(frame *Frame) { frame.shiftTimes(-jump.errorTicks) })
 	}
 	d.releaseFrames(t, awaitsDecodeTime, t.times.restoreUsualDelay)
 }
