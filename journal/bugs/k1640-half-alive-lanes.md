@@ -7,7 +7,7 @@ Followers elsewhere got its last acked chunks after 3.1 to 3.9 s (K1642). The si
 
 **Cause.** The write quorum counted each peer that answered heartbeats, and those use the control lane.
 
-**Fix.** A pong reports how long its sender has had no byte on the media lane. An idle lane to a replica candidate gets a probe every 2 s, and all open lanes get one at once if one is overdue
+**Fix.** A pong reports how long its sender has had no byte on the media lane. An idle lane to a replica candidate gets a probe each second, and all open lanes get one at once if one is overdue
 and no other delivers. A lane is stalled if a ping that left 700 ms after a probe finds nothing delivered. Its peer then gets no copy until a byte arrives. If no other site is verified
 either, the node has no write quorum, and advertises itself as an outlier (`peers/media_lane.go`).
 
@@ -40,8 +40,9 @@ Of 6,600 runs, two still missed a limit (K2003): the takeovers of two readers pr
 K2000 and K2001 are outside the check, and have their own tests.
 
 `TestSlightlyOverloadedNodeKeepsHalfOfItsSessions` is chaotic: its 24 first seeds gave 6 to 40 moves before this change, and after it.
+The load model's "slow links" had `owned_max_ms` of 2,023 and more before this change, at a limit of 2,090. With a probe every 2 s, its three seeds gave 2,116 and more. It passes with one per second by chance, not by a gain.
 
-**Cost.** One small message every 2 s on each idle lane to a replica candidate, for which the budget of an idle node rose from 80 to 83 messages per second, and 10 bytes per pong. A lane to a node of 0.4 never counts as stalled.
+**Cost.** One small message per second on each idle lane to a replica candidate, for which the budget of an idle node rose from 80 to 83 messages per second and that of a start from 31.7 to 32.2, and 10 bytes per pong. A lane to a node of 0.4 never counts as stalled.
 
 The probes shifted the random numbers of `TestConcurrentRequestsKeepTheReadLag`, and 3 of 6,000 seeds then took 3.05 s. A resolution probed a segment just as its own node sealed it, and awaited
 that probe's timeout. It now awaits the seal, and none of 8,000 seeds exceeds 2.85 s.

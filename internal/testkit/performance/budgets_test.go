@@ -22,13 +22,13 @@ var budgets = []struct {
 	limit          float64
 	reason         string
 }{
-	{operations, "messages_per_start", 31.7, "a read of one acceptor; a Prepare and two Accepts, each to five acceptors and back; the first use of read lanes"},
+	{operations, "messages_per_start", 32.2, "a read of one acceptor; a Prepare and two Accepts, each to five acceptors and back; the first use of read lanes; the probes of idle media lanes meanwhile"},
 	{operations, "synced_writes_per_start", 15.7, "a promise and two accepted records on each of five acceptors"},
 	{operations, "messages_per_takeover", 40.8, "a Prepare and two Accepts, each to five acceptors and back; a fence of three replicas and back; two releases; about 3 since a lagging third copy is counted from its seal (K272)"},
 	{operations, "synced_writes_per_takeover", 17.3, "the same as a start; about 1.5 since a lagging third copy is counted from its seal (K272)"},
 	{operations, "messages_per_chunk", 4.8, "an append and an ack for each of two remote copies, and the heartbeats to standbys"},
 	{operations, "synced_writes_per_chunk", 3.1, "one append per copy, before the store batches them"},
-	{operations, "messages_per_idle_node_second", 83, "pings and pongs, which detect a failed node; about 4 that probe the lanes to replica candidates, and keep them from closing as idle"},
+	{operations, "messages_per_idle_node_second", 83, "pings and pongs, which detect a failed node; about 5 that probe the lanes to replica candidates, and keep them from closing as idle"},
 
 	{dataPath, "node_allocations_per_chunk", 210, "three nodes together; an unbatched chunk pays alone for its frames, writes, index entries and timers"},
 	{dataPath, "node_allocated_bytes_per_byte", 0.7, "payloads are in pooled buffers, and the rest measures 0.36; a payload that is not recycled adds 1"},

@@ -51,7 +51,7 @@ func TestNodeWithoutDataConnectionsRefusesAHelloUntilTheyReturn(t *testing.T) {
 		return world.Deliver
 	}
 	state.runLines(t, `
-		run 4s
+		run 3s
 		connect a => no_quorum
 	`)
 	state.Network.Filter = nil

@@ -14,7 +14,7 @@ import (
 
 const (
 	// laneProbeInterval applies to the idle lane to a replica candidate.
-	laneProbeInterval = 2 * time.Second
+	laneProbeInterval = time.Second
 	// laneTimeout exceeds two retransmissions on the longest route. A dial adds warmUpTime and dialRoundTrips.
 	laneTimeout    = 700 * time.Millisecond
 	dialRoundTrips = 3
