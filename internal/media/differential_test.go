@@ -23,7 +23,7 @@ import (
 	"github.com/covey-live/baton/protocol"
 )
 
-var seedCount = flag.Uint64("seed-count", 16, "number of streams in TestEveryOutputHasThePicturesAndTonesOfItsSource")
+var seedCount = flag.Uint64("seed-count", 16, "number of streams in TestEveryOutputHasThePicturesAndTonesOfItsSource, which adds a quarter as many with jitter")
 
 // endedSource is a broadcast that has ended.
 type endedSource []protocol.Chunk
@@ -105,13 +105,17 @@ func drawKeyframeIndex(chunks []protocol.Chunk, seed uint64) int {
 
 func TestEveryOutputHasThePicturesAndTonesOfItsSource(t *testing.T) {
 	outputs := map[string]func(*testing.T, []protocol.Chunk) []byte{"SRT": encodeMPEGTS, "RTMP": encodeFLV, "MP4": encodeMP4}
-	for seed := range *seedCount {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			if seed > 0 {
+	for streamIndex := range *seedCount * 5 / 4 {
+		name, seed, generateStream := "seed ", streamIndex, mediatest.GenerateDistortedStream
+		if streamIndex >= *seedCount {
+			name, seed, generateStream = "jitter seed ", streamIndex-*seedCount, mediatest.GenerateJitteredStream
+		}
+		t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+			if streamIndex > 0 {
 				testenv.SkipSlowTest(t)
 			}
 			t.Parallel()
-			stream := mediatest.GenerateDistortedStream(t, seed)
+			stream := generateStream(t, seed)
 			t.Log(stream.Distortions)
 			t.Run("live.m3u8", func(t *testing.T) {
 				nextIndex := 0

@@ -10,6 +10,7 @@ const (
 	// gridWindowTicks is the interval over which an AudioGrid averages the jitter of timestamps.
 	gridWindowTicks = 3 * mpegts.ClockRate / 2
 	// A frame that is minGridGapFlicks from the end of the previous one, or maxGridErrorFlicks from its position, is corrected at once.
+	// If its timestamp may have jitter, it must be minGridGapFlicks plus maxJitterFlicks from its position.
 	minGridGapFlicks, maxGridErrorFlicks = flicksPerSecond * 45 / 1000, flicksPerSecond * 70 / 1000
 	// gridBiasFlicks keeps the middle between two positions away from timestamps that are whole milliseconds.
 	gridBiasFlicks = flicksPerSecond / 6000
@@ -31,10 +32,28 @@ type gridState struct {
 	endFlicks int64
 	// stepFlicks is the distance of the positions. It is 0 unless the last frame was input.
 	stepFlicks int64
-	// inputEndFlicks is the end of the last input frame by its timestamp, and positionFlicks the position of the next.
-	inputEndFlicks, positionFlicks int64
-	// errorFlicks is the sum of timestamp minus position over the frameCount frames of window windowIndex.
-	windowIndex, errorFlicks, frameCount int64
+	// positionFlicks is the position of the next input frame, and gapFlicks the gap before the last one that is not corrected yet.
+	positionFlicks, gapFlicks int64
+	jitter                    jitterDetector
+	window                    gridWindow
+}
+
+// gridWindow has the sums of timestamp minus position over the frames of one window. The steady ones follow no step.
+type gridWindow struct{ index, errorFlicks, frameCount, steadyErrorFlicks, steadyCount int64 }
+
+func (w *gridWindow) addError(errorFlicks int64, isStep bool) {
+	w.errorFlicks, w.frameCount = w.errorFlicks+errorFlicks, w.frameCount+1
+	if !isStep {
+		w.steadyErrorFlicks, w.steadyCount = w.steadyErrorFlicks+errorFlicks, w.steadyCount+1
+	}
+}
+
+// computeMeanError omits the frames after steps if they are few, as after a stall of the encoder.
+func (w *gridWindow) computeMeanError() int64 {
+	if 3*w.steadyCount >= 2*w.frameCount {
+		return divideRounding(w.steadyErrorFlicks, w.steadyCount)
+	}
+	return divideRounding(w.errorFlicks, w.frameCount)
 }
 
 // GetEndTicks returns the end of the output.
@@ -83,16 +102,25 @@ func roundToGrid(flicks, stepFlicks int64) int64 {
 // advancePosition returns the position of the next input frame.
 func (g *AudioGrid) advancePosition(ticks, durationFlicks, stepFlicks int64) (position int64) {
 	flicks, windowIndex := ticks*flicksPerTick, ticks/gridWindowTicks
+	gapFlicks, isStep := g.jitter.addFrame(flicks, durationFlicks, 2*gridWindowTicks*flicksPerTick)
+	errorFlicks := measureDistance(flicks, g.positionFlicks)
+	isCorrected := measureDistance(g.gapFlicks+gapFlicks, 0) > minGridGapFlicks || errorFlicks > maxGridErrorFlicks
+	if g.gapFlicks = 0; isStep || g.jitter.hasJitter() {
+		isCorrected = errorFlicks > minGridGapFlicks+maxJitterFlicks
+	}
+	if isStep && !isCorrected && !g.jitter.hasJitter() {
+		g.gapFlicks = gapFlicks
+	}
 	switch {
-	case stepFlicks != g.stepFlicks || measureDistance(flicks, g.inputEndFlicks) > minGridGapFlicks || measureDistance(flicks, g.positionFlicks) > maxGridErrorFlicks:
-		position, g.windowIndex, g.errorFlicks, g.frameCount = roundToGrid(flicks, stepFlicks), windowIndex, 0, 0
-	case windowIndex > g.windowIndex:
-		position, g.windowIndex, g.errorFlicks, g.frameCount = roundToGrid(g.positionFlicks+divideRounding(g.errorFlicks, g.frameCount), stepFlicks), windowIndex, 0, 0
+	case stepFlicks != g.stepFlicks || isCorrected:
+		position, g.window = roundToGrid(flicks, stepFlicks), gridWindow{index: windowIndex}
+	case windowIndex > g.window.index:
+		position, g.window = roundToGrid(g.positionFlicks+g.window.computeMeanError(), stepFlicks), gridWindow{index: windowIndex}
 	default:
 		position = g.positionFlicks
 	}
-	g.stepFlicks, g.inputEndFlicks, g.positionFlicks = stepFlicks, flicks+durationFlicks, position+durationFlicks
-	g.errorFlicks, g.frameCount = g.errorFlicks+flicks-position, g.frameCount+1
+	g.stepFlicks, g.positionFlicks = stepFlicks, position+durationFlicks
+	g.window.addError(flicks-position, isStep)
 	return position
 }
 

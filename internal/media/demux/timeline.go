@@ -7,8 +7,10 @@ const (
 	TimelineStartTicks = 10 * mpegts.ClockRate
 	// A session's last picture lasts as long as the one before it, within these limits.
 	minLastStepTicks, maxLastStepTicks = mpegts.ClockRate / 60, mpegts.ClockRate / 10
-	// maxAudioErrorTicks, or one frame if that is longer, is how far the sample count may be from the timestamps. It exceeds their jitter.
+	// maxAudioErrorTicks, or one frame if that is longer, is how far the sample count may be from the timestamps.
 	maxAudioErrorTicks = mpegts.ClockRate * 30 / 1000
+	// For jitterMemoryFlicks after jitter, a larger error that jitter can explain must last for minErrorRunFlicks.
+	jitterMemoryFlicks, minErrorRunFlicks = 60 * flicksPerSecond, 2 * flicksPerSecond
 	// maxAudioLagTicks is how long a muxer holds audio.
 	maxAudioLagTicks = mpegts.ClockRate / 2
 	// maxLiveSilenceTicks is the longest gap that a live output fills. Its silence follows the gap, and would stall a player for as long.
@@ -18,8 +20,8 @@ const (
 )
 
 // Timeline joins the sessions of a stream: each starts where the previous one ended, however long the pause was.
-// The decode times of each track increase. Audio keeps its timestamps, and the Timeline adds silence or drops frames
-// so that its sample count follows them, since many players only count. The zero value is for a live output.
+// The decode times of each track increase. Audio keeps its timestamps unless they have jitter, and the Timeline adds
+// silence or drops frames so that its sample count follows them, since many players only count. The zero value is for a live output.
 type Timeline struct {
 	// FillsLongGaps is for a file.
 	FillsLongGaps bool
@@ -48,9 +50,11 @@ type videoTimeline struct {
 type audioTimeline struct {
 	// decodeTicks is the time of the last frame, and endTicks that of its end. endFlicks is its end by the sample count. They are 0 before the first.
 	decodeTicks, endTicks, endFlicks int64
-	// isAligned is false from the start of a session or an overlap until the next frame that is kept.
+	// isAligned is false from the start of a session or an overlap without jitter until the next frame that is kept.
 	isAligned bool
 	silence   silenceCache
+	jitter    jitterDetector
+	errorRun  errorRun
 }
 
 // AddFrame passes to visit the silence that precedes frame, and then frame on the timeline, unless it overlaps earlier audio.
@@ -110,20 +114,56 @@ func (t *Timeline) shiftPicture(frame Frame) Frame {
 func (t *Timeline) addAudio(track *audioTimeline, frame Frame, visit VisitFunc) error {
 	silent, flicks, durationFlicks := track.silence.getFrame(frame), frame.DecodeTicks*flicksPerTick, frame.getDurationFlicks()
 	gapFlicks, toleranceFlicks := flicks-track.endFlicks, max(durationFlicks, silent.getDurationFlicks())/2
-	if track.isAligned && durationFlicks > 0 {
+	isCounted := track.isAligned && durationFlicks > 0
+	if isCounted {
 		toleranceFlicks = max(2*toleranceFlicks, maxAudioErrorTicks*flicksPerTick)
+	} else {
+		track.jitter.inputEndFlicks = 0
 	}
-	track.isAligned = gapFlicks >= -toleranceFlicks
-	if !track.isAligned {
+	_, isStep := track.jitter.addFrame(flicks, durationFlicks, jitterMemoryFlicks)
+	if isCounted && (isStep || track.jitter.hasJitter()) && measureDistance(gapFlicks, 0) <= toleranceFlicks+maxJitterFlicks {
+		return t.addUncertainAudio(track, frame, toleranceFlicks, visit)
+	}
+	isOverlap := gapFlicks < -toleranceFlicks
+	track.errorRun, track.isAligned = errorRun{}, !isOverlap || (isCounted && track.jitter.hasJitter())
+	if isOverlap {
 		return nil
 	}
 	if gapFlicks > toleranceFlicks {
-		err := t.fillGap(track, silent, frame.DecodeTicks, visit)
+		err := t.fillGap(track, frame, gapFlicks, visit)
 		if err != nil {
 			return err
 		}
 	}
 	return track.addFrame(frame, visit)
+}
+
+// addUncertainAudio takes a frame whose timestamp may have jitter. With jitter, the sample count
+// gives the frame its time, and is corrected only by the error that all frames of minErrorRunFlicks have.
+func (t *Timeline) addUncertainAudio(track *audioTimeline, frame Frame, toleranceFlicks int64, visit VisitFunc) error {
+	run, durationFlicks := &track.errorRun, frame.getDurationFlicks()
+	run.addError(frame.DecodeTicks*flicksPerTick-track.endFlicks, toleranceFlicks, durationFlicks)
+	switch {
+	case !track.jitter.hasJitter():
+		if run.leastFlicks > 0 { // If the next frame confirms a gap, its silence follows this one.
+			frame = frame.moveAudio(track.endTicks * flicksPerTick)
+		}
+		return track.addFrame(frame, visit)
+	case run.durationFlicks < minErrorRunFlicks:
+	case run.leastFlicks < 0:
+		if run.leastFlicks += durationFlicks; run.leastFlicks >= -toleranceFlicks {
+			*run = errorRun{}
+		}
+		return nil
+	default:
+		gapFlicks := divideRounding(run.leastFlicks, durationFlicks) * durationFlicks
+		*run = errorRun{}
+		err := t.fillGap(track, frame.moveAudio(track.endFlicks+gapFlicks), gapFlicks, visit)
+		if err != nil {
+			return err
+		}
+	}
+	return track.addFrame(frame.moveAudio(track.endFlicks), visit)
 }
 
 // addFrame delays a frame whose jitter exceeds its duration.
@@ -134,10 +174,11 @@ func (a *audioTimeline) addFrame(frame Frame, visit VisitFunc) error {
 	return visit(frame)
 }
 
-// fillGap adds the silence that makes the sample count of track reach endTicks, or else leaves a gap. The frames
-// end at endTicks, and are closer than their duration if the missing samples have added up from small errors.
-func (t *Timeline) fillGap(track *audioTimeline, silent Frame, endTicks int64, visit VisitFunc) error {
-	silentFlicks, gapFlicks := silent.getDurationFlicks(), endTicks*flicksPerTick-track.endFlicks
+// fillGap adds gapFlicks of silence to the sample count of track, or else leaves a gap. The frames
+// end at next, and are closer than their duration if the missing samples have added up from small errors.
+func (t *Timeline) fillGap(track *audioTimeline, next Frame, gapFlicks int64, visit VisitFunc) error {
+	silent, endTicks := track.silence.getFrame(next), next.DecodeTicks
+	silentFlicks := silent.getDurationFlicks()
 	frameCount := divideRounding(gapFlicks, max(silentFlicks, 1))
 	isAllowed := t.silenceBytes/bytesPerSilentFrame+frameCount <= initialSilentFrames && (t.FillsLongGaps || gapFlicks <= maxLiveSilenceTicks*flicksPerTick)
 	if track.endFlicks == 0 || silentFlicks == 0 || !isAllowed {
@@ -145,7 +186,7 @@ func (t *Timeline) fillGap(track *audioTimeline, silent Frame, endTicks int64, v
 		return nil
 	}
 	t.silenceBytes += frameCount * bytesPerSilentFrame
-	stepFlicks := min(silentFlicks, (endTicks-track.decodeTicks)*flicksPerTick/(frameCount+1))
+	stepFlicks := min(silentFlicks, max(endTicks-track.decodeTicks, 0)*flicksPerTick/(frameCount+1))
 	for ; frameCount > 0; frameCount-- {
 		err := track.addFrame(silent.moveAudio(endTicks*flicksPerTick-frameCount*stepFlicks), visit)
 		if err != nil {

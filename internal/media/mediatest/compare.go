@@ -30,6 +30,8 @@ type DecodedContent struct {
 	pictures []decodedPicture
 	// toneTicks has the start of each tone: the time of the first audio frame, plus the duration of the samples before the tone.
 	toneTicks []int64
+	// interruptedTicks has the end of each dropout of over 5 ms within a tone.
+	interruptedTicks []int64
 }
 
 type decodedPicture struct {
@@ -82,6 +84,8 @@ func DecodeContent(t testing.TB, data []byte, hasLongGaps bool) (content Decoded
 			if int8(sample) > minToneLevel {
 				if position > toneEnd {
 					content.toneTicks = append(content.toneTicks, position*ticksPerSample)
+				} else if position-(toneEnd-sampleRate/10) > sampleRate/200 {
+					content.interruptedTicks = append(content.interruptedTicks, position*ticksPerSample)
 				}
 				toneEnd = position + sampleRate/10
 			}
@@ -115,7 +119,7 @@ func DecodeFragments(t testing.TB, data []byte) DecodedContent {
 			isSeen[picture.hash], pictures = true, append(pictures, decodedPicture{picture.hash, picture.ticks + int64(minOffset)})
 		}
 	}
-	return DecodedContent{pictures, content.toneTicks}
+	return DecodedContent{pictures, content.toneTicks, content.interruptedTicks}
 }
 
 // RequireContent checks that content has consecutive pictures of the stream with their times, and the tones between them. It returns the range of those pictures.
@@ -150,6 +154,9 @@ func (d DistortedStream) RequireContent(t testing.TB, content DecodedContent) (s
 		previous, previousShift = expected, shift
 	}
 	requireTones(t, expectedTones, content)
+	if d.hasJitter { // A correction after the start of a session or after a gap may fall into a tone.
+		require.LessOrEqual(t, len(content.interruptedTicks), 2, "tones have dropouts at the ticks %v", content.interruptedTicks)
+	}
 	return startIndex, startIndex + len(content.pictures)
 }
 

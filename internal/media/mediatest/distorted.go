@@ -3,6 +3,7 @@ package mediatest
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -24,8 +25,9 @@ type DistortedStream struct {
 	// Distortions names the faults of each session, for the message of a failure.
 	Distortions []string
 	// pictures are in the order of presentation.
-	pictures []expectedPicture
-	tones    []expectedTone
+	pictures  []expectedPicture
+	tones     []expectedTone
+	hasJitter bool
 }
 
 // The times of expectedPicture and expectedTone are those of their session's input.
@@ -48,6 +50,8 @@ type sourceFrame struct {
 	demux.Frame
 	hash        string
 	offsetTicks int64
+	// jitterTicks is added to them too, and does not change the order of the input.
+	jitterTicks int64
 	// toneTicks, if not 0, is the distance from the frame to a tone that starts in it.
 	toneTicks int64
 }
@@ -57,6 +61,8 @@ type distortedSession struct {
 	random                      *rand.Rand
 	pictures, audio             []sourceFrame
 	hasBFrames, omitsDecodeTime bool
+	// hasJitter gives each audio frame its own PES packet.
+	hasJitter bool
 	// details describes the last distortion.
 	details string
 	// splitVideo is nil for one PES packet per picture.
@@ -82,7 +88,49 @@ var distortions = []struct {
 }
 
 // GenerateDistortedStream returns three sessions. Their codecs are the same, and their formats differ.
-func GenerateDistortedStream(t testing.TB, seed uint64) (stream DistortedStream) {
+func GenerateDistortedStream(t testing.TB, seed uint64) DistortedStream {
+	return generateStream(t, seed, func(s *distortedSession) (names []string) {
+		for _, distortion := range distortions {
+			if s.random.IntN(3) == 0 {
+				distortion.apply(s)
+				names, s.details = append(names, distortion.name+s.details), ""
+			}
+		}
+		return names
+	})
+}
+
+// GenerateJitteredStream is GenerateDistortedStream with jitter in the timestamps of all audio, and at times a gap.
+func GenerateJitteredStream(t testing.TB, seed uint64) DistortedStream {
+	return generateStream(t, seed, func(s *distortedSession) []string {
+		name := slices.Sorted(maps.Keys(AudioJitters))[(int(seed)+s.index)%len(AudioJitters)]
+		for index := range s.audio {
+			s.audio[index].jitterTicks = AudioJitters[name](s.random, index, s.audio[index].DurationTicks)
+		}
+		s.hasJitter = true
+		if s.random.IntN(2) == 0 {
+			return []string{name}
+		}
+		start := s.findQuietFrame(30 + s.random.IntN(100))
+		s.audio = slices.Delete(s.audio, start, s.findQuietFrame(start+12))
+		return []string{name, "audio gap"}
+	})
+}
+
+// AudioJitters return the error in the timestamp of the audio frame with index, in ticks. Each has a range below mpegts.MaxJitterTicks.
+var AudioJitters = map[string]func(random *rand.Rand, index int, durationTicks int64) int64{
+	"random delays": func(random *rand.Rand, _ int, _ int64) int64 {
+		return random.Int64N(mpegts.MaxJitterTicks*8/10) - mpegts.MaxJitterTicks*4/10
+	},
+	"capture buffers of four frames": func(_ *rand.Rand, index int, durationTicks int64) int64 {
+		return (3 - 2*int64(index%4)) * durationTicks * 19 / 40
+	},
+	"rare stalls": func(_ *rand.Rand, index int, durationTicks int64) int64 {
+		return max(4-int64((index+100)%170), 0) * durationTicks * 19 / 20
+	},
+}
+
+func generateStream(t testing.TB, seed uint64, distortSession func(*distortedSession) (names []string)) (stream DistortedStream) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	videoOptions, audioOptions := "-c:v libx264 -preset veryfast -g 25 -sc_threshold 0 -b_strategy 0", "-c:a aac -aac_coder fast"
 	if seed%4 == 3 {
@@ -97,12 +145,8 @@ func GenerateDistortedStream(t testing.TB, seed uint64) (stream DistortedStream)
 		session := loadSession(t, fmt.Sprintf("-map 0 -vf scale=%d:48,hue=h=%d,noise=alls=20:allf=t %s -bf %d -map 1 %s -ar %d", 64+variant/2*16, 90*variant, videoOptions, variant%2*3, audioOptions, sampleRate))
 		session.index, session.random = sessionIndex, random
 		stream.Distortions = append(stream.Distortions, fmt.Sprintf("session %d: b_frames=%t;", sessionIndex, session.hasBFrames))
-		for _, distortion := range distortions {
-			if random.IntN(3) == 0 {
-				distortion.apply(session)
-				stream.Distortions = append(stream.Distortions, fmt.Sprintf("session %d: %s%s;", sessionIndex, distortion.name, session.details))
-				session.details = ""
-			}
+		for _, name := range distortSession(session) {
+			stream.Distortions = append(stream.Distortions, fmt.Sprintf("session %d: %s;", sessionIndex, name))
 		}
 		stream.addExpected(sessionIndex, session)
 		inputs = append(inputs, session.encode())
@@ -205,7 +249,7 @@ func (s *distortedSession) omitDecodeTimes() {
 }
 
 func (f sourceFrame) getPayload() mpegts.Payload {
-	f.DecodeTicks, f.PresentationTicks = f.DecodeTicks+f.offsetTicks, f.PresentationTicks+f.offsetTicks
+	f.DecodeTicks, f.PresentationTicks = f.DecodeTicks+f.offsetTicks+f.jitterTicks, f.PresentationTicks+f.offsetTicks+f.jitterTicks
 	return f.Payload
 }
 
@@ -223,7 +267,7 @@ func (s *distortedSession) encode() (output []byte) {
 	}
 	for maxFrameCount, frames := 1+14*s.random.IntN(2), s.audio; len(frames) > 0; {
 		payload, count := frames[0].getPayload(), 1
-		for ; count < min(maxFrameCount, len(frames)) && frames[count].offsetTicks == frames[0].offsetTicks && frames[count].DecodeTicks-frames[count-1].DecodeTicks < frames[0].DurationTicks*3/2; count++ {
+		for ; !s.hasJitter && count < min(maxFrameCount, len(frames)) && frames[count].offsetTicks == frames[0].offsetTicks && frames[count].DecodeTicks-frames[count-1].DecodeTicks < frames[0].DurationTicks*3/2; count++ {
 			payload.Data = slices.Concat(payload.Data, frames[count].Data)
 		}
 		payloads, frames = append(payloads, timedPayload{payload, max(frames[count-1].DecodeTicks, s.pictures[0].DecodeTicks)}), frames[count:]
@@ -277,6 +321,7 @@ func (s *distortedSession) splitVideoRandomly() []mpegts.Payload {
 }
 
 func (d *DistortedStream) addExpected(sessionIndex int, session *distortedSession) {
+	d.hasJitter = session.hasJitter
 	for _, picture := range slices.SortedFunc(slices.Values(session.pictures), func(a, b sourceFrame) int { return cmp.Compare(a.PresentationTicks, b.PresentationTicks) }) {
 		d.pictures = append(d.pictures, expectedPicture{picture.hash, sessionIndex, picture.PresentationTicks, picture.IsKeyframe, picture.offsetTicks != 0})
 	}

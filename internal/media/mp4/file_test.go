@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,12 +67,39 @@ func TestFileHasEveryFrame(t *testing.T) {
 	}
 }
 
+// hashAudioPackets returns the hashes of the encoded AAC frames, which unlike the decoded ones do not depend on the previous frame.
+func hashAudioPackets(t *testing.T, data []byte) (hashes []string) {
+	path := filepath.Join(t.TempDir(), "input")
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	for line := range strings.Lines(string(mediatest.RunReference(t, "-i", path, "-map", "0:a", "-c", "copy", "-bsf:a", "aac_adtstoasc", "-f", "framemd5", "-"))) {
+		if !strings.HasPrefix(line, "#") {
+			hashes = append(hashes, strings.TrimSpace(strings.Split(line, ",")[5]))
+		}
+	}
+	require.NotEmpty(t, hashes)
+	return hashes
+}
+
+func TestFileHasEveryFrameAroundAnAudioPause(t *testing.T) {
+	input := mediatest.Samples["audio-pauses"].Encode(t)
+	file := convertChunks(t, mediatest.SplitLog(t, input), false)
+	require.Equal(t, mediatest.HashDecodedFrames(t, input)[0], mediatest.HashDecodedFrames(t, file)[0])
+	stored, converted := hashAudioPackets(t, input), hashAudioPackets(t, file)
+	silenceIndex := slices.IndexFunc(converted, func(hash string) bool { return !slices.Contains(stored, hash) })
+	require.Positive(t, silenceIndex)
+	require.Equal(t, slices.Insert(stored, silenceIndex, slices.Repeat(converted[silenceIndex:silenceIndex+1], len(converted)-len(stored))...), converted)
+}
+
 // The second clip starts with the encoder's priming frame, at a time that the first has covered.
 func TestFileKeepsANewResolution(t *testing.T) {
 	input := mediatest.Samples["new-resolution"].Encode(t)
 	expected, actual := mediatest.HashDecodedFrames(t, input), hashConvertedFrames(t, input)
 	require.Equal(t, expected[0], actual[0])
 	require.Len(t, actual[1], len(expected[1])-1)
+	stored, converted := hashAudioPackets(t, input), hashAudioPackets(t, convertChunks(t, mediatest.SplitLog(t, input), false))
+	primingIndex := len(stored) / 2
+	require.Equal(t, slices.Delete(stored, primingIndex, primingIndex+1), converted)
+	require.Equal(t, expected[1][:primingIndex], actual[1][:primingIndex])
 }
 
 func TestSeekFindsThePictureOfItsTimeInALaterSession(t *testing.T) {
@@ -106,6 +134,7 @@ func TestPictureThatContinuesAfterTheRangeIsOmitted(t *testing.T) {
 	require.Equal(t, withoutKeyframe, convertRange(t, truncated, readIncomplete, false))
 	// head is also what a whole picture looks like if it fills its last packet.
 	require.Greater(t, len(convertRange(t, truncated, newReader(chunks[51], nil), false)), len(withoutKeyframe))
+	require.Equal(t, withoutKeyframe, convertChunks(t, truncated, false), "the stream ends within the picture")
 
 	for expectedCode, readChunk := range map[protocol.Code]mp4.ChunkReader{
 		protocol.CodeBadRequest:  newReader(tail, nil),
