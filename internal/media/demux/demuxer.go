@@ -157,7 +157,7 @@ func (d *Demuxer) scanChunk(chunk protocol.Chunk) {
 	}
 	if startsSession(chunk.Flags) {
 		d.addPictureEnd(chunk)
-		d.endSession()
+		d.endSession(0)
 	}
 	if chunk.Flags != 0 {
 		d.markCount, d.markOffset, d.marks = d.markCount+1, chunk.Offset, append(d.marks, chunk.ChunkHeader)

@@ -82,12 +82,13 @@ func (d *Demuxer) DiscardOpenPicture() { d.tracks[VideoTrack].discardInput() }
 // FinishStream is Flush at the end of a stream. It omits a picture that its publisher may not have finished.
 func (d *Demuxer) FinishStream(visit VisitFunc) error {
 	d.visit = visit
-	d.endSession()
+	d.endSession(mpegts.MaxStepTicks)
 	return d.Flush(visit)
 }
 
 // endSession drops the frames that an encoder's exit may have truncated. Audio frames with a header show their own ends.
-func (d *Demuxer) endSession() {
+// A jump of the last pictures by up to maxPauseTicks counts as a pause.
+func (d *Demuxer) endSession(maxPauseTicks int64) {
 	d.framer.Flush(d.scanSpan)
 	d.framer.DiscardPending()
 	for index := range d.tracks {
@@ -96,7 +97,7 @@ func (d *Demuxer) endSession() {
 			d.completePES(t)
 		}
 		d.confirmJumps()
-		d.removeUnconfirmedJumps(t)
+		d.removeUnconfirmedJumps(t, maxPauseTicks)
 	}
 	d.releaseAllFrames()
 	for index := range d.tracks {

@@ -285,11 +285,14 @@ func (d *Demuxer) checkPresentationDelay(t *track, removedTicks int64) {
 }
 
 // removeUnconfirmedJumps is for the end of a session, which ingest also marks when the timestamps return at a keyframe.
-func (d *Demuxer) removeUnconfirmedJumps(t *track) {
-	if jump := t.times.jump; !jump.isFirst {
+func (d *Demuxer) removeUnconfirmedJumps(t *track, maxPauseTicks int64) {
+	isPause := func(ticks int64) bool { return t.index == VideoTrack && ticks > 0 && ticks <= maxPauseTicks }
+	if jump := t.times.jump; !jump.isFirst && !isPause(jump.errorTicks) {
 		d.endJump(t, func(frame *Frame) { frame.shiftTimes(-jump.errorTicks) })
 	}
-	d.releaseFrames(t, awaitsDecodeTime, t.times.restoreUsualDelay)
+	if !isPause(t.times.delayedTicks - t.times.ticks) {
+		d.releaseFrames(t, awaitsDecodeTime, t.times.restoreUsualDelay)
+	}
 }
 
 func (t *trackTimes) restoreUsualDelay(frame *Frame) {

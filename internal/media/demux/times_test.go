@@ -150,3 +150,21 @@ func TestReorderedPicturesWithoutDecodeTimesKeepTheirTimes(t *testing.T) {
 	edited := mediatest.EditFrames(t, input, demux.VideoTrack, func(_ int, payload *mpegts.Payload) { payload.DecodeTicks = payload.PresentationTicks })
 	require.Equal(t, listOutputTimes(t, input, demux.VideoTrack), listOutputTimes(t, edited, demux.VideoTrack))
 }
+
+func TestLastPictureOfAStreamKeepsItsTimeAfterAPause(t *testing.T) {
+	const pauseTicks = 3 * mpegts.ClockRate
+	for name, decodeShiftTicks := range map[string]int64{"both times": pauseTicks, "presentation time": 0} {
+		input := mediatest.EditFrames(t, mediatest.MuxFrames(t, mediatest.GenerateFrames(0, 20, 25)), demux.VideoTrack, func(index int, payload *mpegts.Payload) {
+			if index == 19 {
+				payload.DecodeTicks, payload.PresentationTicks = payload.DecodeTicks+decodeShiftTicks, payload.PresentationTicks+pauseTicks
+			}
+		})
+		var demuxer demux.Demuxer
+		var output []demux.Frame
+		for _, chunk := range mediatest.SplitLog(t, input) {
+			require.NoError(t, demuxer.AddChunk(chunk, mediatest.CollectFrames(&output)))
+		}
+		require.NoError(t, demuxer.FinishStream(mediatest.CollectFrames(&output)))
+		require.EqualValues(t, pictureTicks+pauseTicks, output[19].PresentationTicks-output[18].PresentationTicks, name)
+	}
+}
