@@ -105,7 +105,8 @@ func (g *AudioGrid) advancePosition(ticks, durationFlicks, stepFlicks int64) (po
 	gapFlicks, isStep := g.jitter.addFrame(flicks, durationFlicks, 2*gridWindowTicks*flicksPerTick)
 	errorFlicks := measureDistance(flicks, g.positionFlicks)
 	isCorrected := measureDistance(g.gapFlicks+gapFlicks, 0) > minGridGapFlicks || errorFlicks > maxGridErrorFlicks
-	if g.gapFlicks = 0; isStep || g.jitter.hasJitter() {
+	g.gapFlicks = 0
+	if isStep || g.jitter.hasJitter() {
 		isCorrected = errorFlicks > minGridGapFlicks+maxJitterFlicks
 	}
 	if isStep && !isCorrected && !g.jitter.hasJitter() {

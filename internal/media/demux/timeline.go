@@ -151,7 +151,8 @@ func (t *Timeline) addUncertainAudio(track *audioTimeline, frame Frame, toleranc
 		return track.addFrame(frame, visit)
 	case run.durationFlicks < minErrorRunFlicks:
 	case run.leastFlicks < 0:
-		if run.leastFlicks += durationFlicks; run.leastFlicks >= -toleranceFlicks {
+		run.leastFlicks += durationFlicks
+		if run.leastFlicks >= -toleranceFlicks {
 			*run = errorRun{}
 		}
 		return nil
