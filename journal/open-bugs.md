@@ -9,7 +9,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1607 | A conversion on the client lacks parameter sets that were sent once | Only a node has the index that finds them, and that lacks live logs. | `mp4.TestKnownIssueClientFindsParameterSetsBeforeItsRange` |
 | K1611 | A late reader loses AAC with a program config element | ffmpeg sends the element once, only direct ingest repeats it, and [only a node searches for it](bugs/k1611-late-reader-of-surround-aac.md). | `media.TestKnownIssueClientThatJoinsAPipeLateHasAACWithAProgramConfigElement` |
 | K1940 | A pause of the video after an open or large GOP stalls `live.m3u8` | `pictureGroup` can repeat only the pictures since an IDR frame, up to 4 MiB. | `llhls.TestKnownIssuePauseAfterAnOpenGOPIsFilled` |
-| K2072 | A keyframe that is far behind raises the target duration of `live.m3u8` | The target follows the timestamps of the marks, in which ingest keeps the step as a pause of a single track. | `llhls.TestKnownIssueKeyframeThatIsBehindKeepsTheTargetDuration` |
+| K2074 | Players show the picture after a pause early, with B-frames | It is decoded before a burst and presented after it, so a decoder emits the pictures out of order. | `llhls.TestKnownIssueBurstFollowsEachEarlierPicture` |
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
 | K1630 | A calendar step at a reboot shifts a spooled backlog | [No other clock spans a reboot](bugs/k1630-calendar-step-before-a-restart.md). | `spool.TestKnownIssueCalendarStepAtARebootChangesNoTime` |
 | K1920 | SRT on a slow link with a short queue loses some packets | [The queue overflows before it shows a delay](bugs/k1920-srt-on-a-short-queue.md). | `srt.TestKnownIssueSlowLinkWithAShortQueueLosesNoPacket` |

@@ -211,6 +211,9 @@ func (m *marker) addAudioFrame(decodeTicks int64) (flags protocol.ChunkFlags, st
 	ticks, shift, isFirst := m.advanceClock(m.audioTrack.PID, decodeTicks)
 	if isFirst {
 		m.audioShift = shift
+		if m.hasKeyframe && m.ticks-m.segmentTicks > mpegts.MaxStepTicks {
+			m.endTimeline() // The clock may have taken a jump of the video for the pause of a single track.
+		}
 	} else if shift != m.audioShift {
 		m.endTimeline() // HLS removes a jump only within its segment.
 	}

@@ -6,9 +6,10 @@
 
 **Fix.** If the program declares audio and none has arrived, a first step above 10 s moves the first picture to the second, unless the time of receipt shows a pause.
 The previous session would be better evidence, but a node that starts at the discontinuity lacks it.
+The timestamps of the chunks keep the step, and would raise the target duration for a minute. Ingest therefore makes the next keyframe a discontinuity if the first audio finds a segment of over 10 s.
 
 **Test.** `llhls.TestPicturesWithWrongTimesExtendNoSegment`.
 
-**Cost.** In a file whose audio starts late, a first picture that really lasts over 10 s is shortened.
+**Cost.** In a file whose audio starts late, a first picture that really lasts over 10 s is shortened. Audio that starts over 10 s into the first segment adds a discontinuity, as later audio does.
 
-**Open.** The timestamps of the chunks keep the step, so the target duration still rises (K2072). A step of up to 10 s remains a pause.
+**Open.** A step of up to 10 s remains a pause.

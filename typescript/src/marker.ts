@@ -1,7 +1,7 @@
 // The counterpart of internal/media/timeline.go, which has the reasons for each rule. TestTypeScriptMarksEqualThoseOfGo
 // compares the two. All times are in microseconds.
 
-import { maxJitter, maxPause, MediaClock, type TrackKind } from "./media_clock.js";
+import { maxJitter, maxPause, maxStep, MediaClock, type TrackKind } from "./media_clock.js";
 import type { ChunkOptions } from "./protocol.js";
 
 const minMarkInterval = 750_000;
@@ -136,6 +136,7 @@ export class Marker {
     const time = this.advanceClock("audio", decodeTime);
     if (isFirst) timeline.audioShift = time - decodeTime;
     else if (time - decodeTime !== timeline.audioShift) this.endTimeline();
+    if (isFirst && timeline.hasKeyframe && timeline.time - timeline.segmentTime > maxStep) this.endTimeline();
     timeline.pauseTime ??= time;
     if (timeline.hasKeyframe && time - timeline.pauseTime < minPause) return {};
     timeline.time = time;

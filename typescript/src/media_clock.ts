@@ -3,7 +3,7 @@
 export type TrackKind = "video" | "audio";
 
 /** The most that a decode time may be ahead of every track without being a jump. */
-const maxStep = 10_000_000;
+export const maxStep = 10_000_000;
 /** Replaces maxStep for a single track, such as the video of an idle screen. */
 export const maxPause = 60_000_000;
 /** The longest step back that is no jump. */

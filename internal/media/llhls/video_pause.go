@@ -37,17 +37,21 @@ func (g *pictureGroup) addPicture(picture *demux.Frame, startsSegment bool) {
 	}
 }
 
-// createBurst returns copies of the pictures, one tick apart from startTicks. They show the last
-// picture again, and leave a decoder ready for the next stored one.
+// createBurst returns copies of the pictures, one tick apart from startTicks. They show the current picture again, and leave a
+// decoder ready for the next stored one. With B-frames, some may be due only after the burst, and keep their presentation times.
 func (g *pictureGroup) createBurst(startTicks int64) (burst []*demux.Frame) {
+	var duePictures []*demux.Frame
 	var presentationTicks []int64
-	for _, picture := range g.pictures {
-		presentationTicks = append(presentationTicks, picture.PresentationTicks)
+	for index, picture := range g.pictures {
+		repeated := *picture
+		repeated.DecodeTicks, repeated.DurationTicks = startTicks+int64(index), 0
+		burst = append(burst, &repeated)
+		if picture.PresentationTicks <= startTicks+mpegts.CountBurstTicks(g.pictures) {
+			duePictures, presentationTicks = append(duePictures, &repeated), append(presentationTicks, picture.PresentationTicks)
+		}
 	}
 	for index, delay := range mpegts.ComputeBurstDelays(presentationTicks) {
-		repeated := *g.pictures[index]
-		repeated.DecodeTicks, repeated.PresentationTicks, repeated.DurationTicks = startTicks+int64(index), startTicks+delay, 0
-		burst = append(burst, &repeated)
+		duePictures[index].PresentationTicks = startTicks + int64(len(burst)-len(duePictures)) + delay
 	}
 	if keyframe := burst[0]; keyframe.Format.Codec == mpegts.H265 {
 		keyframe.Units = slices.Clone(keyframe.Units)

@@ -1,6 +1,7 @@
 package llhls
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/covey-live/baton/internal/media/mpegts"
 	"github.com/covey-live/baton/internal/testkit/knownissue"
 	"github.com/covey-live/baton/internal/testkit/testenv"
+	"github.com/covey-live/baton/protocol"
 )
 
 // decodeSegments returns the hashes of the pictures in the segment files.
@@ -82,4 +84,53 @@ func TestKnownIssuePauseAfterAnOpenGOPIsFilled(t *testing.T) {
 		require.NoError(t, p.addFrame(&frame))
 	}
 	require.Greater(t, p.segments[1].duration, 3*time.Second, "the duration of the parts in the pause")
+}
+
+// encodeIdleScreen returns 3 pictures every 4 s, with B-frames, beside audio.
+func encodeIdleScreen(t *testing.T) []protocol.Chunk {
+	const arguments = "-f lavfi -i testsrc2=size=64x36:rate=30 -f lavfi -i sine -t 24 -vf select=lt(mod(n\\,120)\\,3) -fps_mode passthrough -enc_time_base:v 1:90000 " +
+		"-c:v libx264 -threads 1 -preset fast -g 6 -c:a aac -aac_coder fast -f mpegts -"
+	return mediatest.SplitLog(t, mediatest.RunReference(t, strings.Fields(arguments)...))
+}
+
+func TestBurstPresentsNoPictureBeforeItsTime(t *testing.T) {
+	chunks := encodeIdleScreen(t)
+	storedTicks := map[string]int64{}
+	for _, frame := range mediatest.Demultiplex(t, chunks...) {
+		var sample strings.Builder
+		require.NoError(t, frame.WriteSample(&sample))
+		storedTicks[sample.String()] = frame.PresentationTicks
+	}
+	copyCounts := map[int64]int{}
+	for _, listed := range packageChunks(t, chunks, hls.Sequence{}) {
+		for _, track := range listTrackFragments(t, listed, demux.VideoTrack) {
+			ticks := int64(track.BaseTime % timelineDistanceTicks)
+			for _, sample := range track.Samples {
+				require.Contains(t, storedTicks, string(sample.Payload))
+				require.GreaterOrEqual(t, sample.PTSOffset, int32(0))
+				expected, actual := storedTicks[string(sample.Payload)], ticks+int64(sample.PTSOffset)
+				require.GreaterOrEqual(t, actual, expected-mpegts.ClockRate/100)
+				if actual == expected {
+					copyCounts[actual]++
+				}
+				ticks += int64(sample.Duration)
+			}
+		}
+	}
+	require.Greater(t, slices.Max(slices.Collect(maps.Values(copyCounts))), 1, "no burst has a picture that is due after it")
+}
+
+func TestKnownIssueBurstFollowsEachEarlierPicture(t *testing.T) {
+	knownissue.ExpectFailure(t, "K2074", "the presentation time of a keyframe")
+	var highestTicks int64
+	for _, listed := range packageChunks(t, encodeIdleScreen(t), hls.Sequence{}) {
+		for _, track := range listTrackFragments(t, listed, demux.VideoTrack) {
+			ticks := int64(track.BaseTime)
+			for _, sample := range track.Samples {
+				presentationTicks := ticks + int64(sample.PTSOffset)
+				require.True(t, sample.IsNonSyncSample || presentationTicks > highestTicks, "the presentation time of a keyframe")
+				highestTicks, ticks = max(highestTicks, presentationTicks), ticks+int64(sample.Duration)
+			}
+		}
+	}
 }

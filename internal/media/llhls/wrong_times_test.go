@@ -12,7 +12,6 @@ import (
 	"github.com/covey-live/baton/internal/media/hls"
 	"github.com/covey-live/baton/internal/media/mediatest"
 	"github.com/covey-live/baton/internal/media/mpegts"
-	"github.com/covey-live/baton/internal/testkit/knownissue"
 )
 
 // packageShiftedPictures adds seconds to the times of count pictures from firstIndex. Every 25th picture is a keyframe, and the audio is mono.
@@ -35,15 +34,9 @@ func TestPicturesWithWrongTimesExtendNoSegment(t *testing.T) {
 		t.Run(fmt.Sprintf("batchSeconds=%v,firstIndex=%d,count=%d,seconds=%d", batchSeconds, firstIndex, count, seconds), func(t *testing.T) {
 			t.Parallel()
 			for _, listed := range packageShiftedPictures(t, batchSeconds, firstIndex, count, seconds) {
-				require.Less(t, listed.duration, 3*time.Second)
+				require.Less(t, max(listed.duration, listed.targetDuration), 3*time.Second)
 				require.EqualValues(t, "aac_2_48000_1", listed.init.audio)
 			}
 		})
 	}
-}
-
-func TestKnownIssueKeyframeThatIsBehindKeepsTheTargetDuration(t *testing.T) {
-	knownissue.ExpectFailure(t, "K2072", "the target duration")
-	playlist := newPlaylist(packageShiftedPictures(t, 0.35, 50, 1, -30), 0, true)
-	require.Equal(t, minTargetDuration, playlist.getTargetDuration(), "the target duration")
 }
