@@ -38,7 +38,7 @@ A keyframe that is up to 10 s early looks like a restart and a pause, and insert
 
 Many players count samples and ignore later timestamps. `Timeline` therefore adds or drops a frame once the count is 30 ms from the timestamps.
 
-- Moving every frame to its counted position was built first. That shifts the audio by up to half a frame, and the promise check allows 2 ms. Frames now keep their timestamps.
+- Moving every frame to its counted position was built first. That shifts the audio by up to half a frame, and the promise check allows 2 ms. Frames now keep their timestamps, unless those [have jitter](bugs/k2065-audio-jitter-becomes-silence.md).
 - SRT and RTMP fill only gaps of up to 1 s. Silence that follows a longer gap would stall a live player for as long. Silence during the gap would displace the audio
   that ffmpeg holds until its end. Their receivers must follow timestamps anyway.
 

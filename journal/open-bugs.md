@@ -8,6 +8,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1601 | An MP4 has the wrong speed after a new sample rate | `track.setFormat` only adds a sample description, which Chromium ignores. [No other form](normalized-frames.md#a-new-sample-rate-in-mp4) that was tried plays right. | `mp4.TestKnownIssueAudioHasOneSampleRate` |
 | K1607 | A conversion on the client lacks parameter sets that were sent once | Only a node has the index that finds them, and that lacks live logs. | `mp4.TestKnownIssueClientFindsParameterSetsBeforeItsRange` |
 | K1611 | A late reader loses AAC with a program config element | ffmpeg sends the element once, only direct ingest repeats it, and [only a node searches for it](bugs/k1611-late-reader-of-surround-aac.md). | `media.TestKnownIssueClientThatJoinsAPipeLateHasAACWithAProgramConfigElement` |
+| K2066 | `live.m3u8` drops single frames of audio with constant jitter | `AudioGrid` [can have no hysteresis](bugs/k2066-grid-moves-with-constant-jitter.md). | `demux.TestKnownIssueAudioGridDropsNoFrameOfAudioWithJitter` |
 | K1940 | A pause of the video after an open or large GOP stalls `live.m3u8` | `pictureGroup` can repeat only the pictures since an IDR frame, up to 4 MiB. | `llhls.TestKnownIssuePauseAfterAnOpenGOPIsFilled` |
 | K2074 | Players show the picture after a pause early, with B-frames | It is decoded before a burst and presented after it, so a decoder emits the pictures out of order. | `llhls.TestKnownIssueBurstFollowsEachEarlierPicture` |
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
