@@ -3,6 +3,7 @@ package srt
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -37,6 +38,33 @@ type simulatedReceiver struct {
 	nextNumber, endNumber, ackedNumber, dropCount uint32
 	smoothedRoundTrip                             time.Duration
 	lastReportTime                                time.Time
+	variation                                     delayVariation
+	forward, backward                             direction
+}
+
+// delayVariation adds up to jitter milliseconds to each direction, drawn anew every 50 ms, which keeps the order. It also
+// holds back the share reorderRate of the data packets by 10 ms.
+type delayVariation struct {
+	jitter      int
+	reorderRate float64
+}
+
+type direction struct {
+	extraDelay            time.Duration
+	drawTime, arrivalTime time.Time
+}
+
+// drawDelay returns delay with the direction's jitter.
+func (r *simulatedReceiver) drawDelay(d *direction, delay time.Duration) time.Duration {
+	if r.variation.jitter == 0 {
+		return delay
+	}
+	if time.Since(d.drawTime) > 50*time.Millisecond {
+		d.extraDelay, d.drawTime = time.Duration(r.random.Int64N(int64(toDuration(r.variation.jitter)))), time.Now()
+	}
+	delay = max(delay+d.extraDelay, time.Until(d.arrivalTime)+time.Microsecond)
+	d.arrivalTime = time.Now().Add(delay)
+	return delay
 }
 
 func toDuration(milliseconds int) time.Duration {
@@ -79,7 +107,11 @@ func (r *simulatedReceiver) transmitPacket(data []byte) {
 	wait += time.Duration(len(data)+28) * 8 * time.Millisecond / time.Duration(r.kilobits)
 	r.idleTime = time.Now().Add(wait)
 	number, dueTime := binary.BigEndian.Uint32(data), r.output.startTime.Add(time.Duration(binary.BigEndian.Uint32(data[8:]))*time.Microsecond+oneWay+toDuration(r.latency))
-	time.AfterFunc(wait+oneWay+r.drawJitter(), func() {
+	delay := r.drawDelay(&r.forward, wait+oneWay+r.drawJitter())
+	if r.variation.reorderRate > 0 && r.random.Float64() < r.variation.reorderRate {
+		delay += 10 * time.Millisecond
+	}
+	time.AfterFunc(delay, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if number > r.endNumber {
@@ -95,7 +127,7 @@ func (r *simulatedReceiver) sendReply(controlType packet.CtrlType, body packet.C
 	reply := packet.NewPacket(nil)
 	reply.Header().IsControlPacket, reply.Header().ControlType = true, controlType
 	if reply.MarshalCIF(body) == nil && r.random.Float64() >= r.lossRate {
-		time.AfterFunc(toDuration(r.roundTrip)/2+r.drawJitter(), func() { r.output.inbox <- datagram{reply, time.Now()} })
+		time.AfterFunc(r.drawDelay(&r.backward, toDuration(r.roundTrip)/2+r.drawJitter()), func() { r.output.inbox <- datagram{reply, time.Now()} })
 	}
 }
 
@@ -129,12 +161,16 @@ type streamResult struct {
 }
 
 // sendStream sends a stream with a keyframe of five frames' size each 2 s, for one minute. editLink runs after 20 s.
-func sendStream(t *testing.T, path link, kilobits int, editLink func(*link)) (result streamResult) {
+func sendStream(t *testing.T, path link, kilobits int, editLink func(*link)) streamResult {
+	return sendStreamWithVariation(t, path, delayVariation{}, kilobits, editLink)
+}
+
+func sendStreamWithVariation(t *testing.T, path link, variation delayVariation, kilobits int, editLink func(*link)) (result streamResult) {
 	const duration, frameInterval, groupFrames = time.Minute, 40*time.Millisecond + time.Microsecond, 50
 	conn := openClosedSocket(t)
 	synctest.Test(t, func(t *testing.T) {
 		output := newIsolatedSender(conn, path.latency)
-		receiver := &simulatedReceiver{link: path, output: output, random: rand.New(rand.NewPCG(1, 2)), dueTimes: map[uint32]time.Time{}, smoothedRoundTrip: toDuration(path.roundTrip)}
+		receiver := &simulatedReceiver{link: path, variation: variation, output: output, random: rand.New(rand.NewPCG(1, 2)), dueTimes: map[uint32]time.Time{}, smoothedRoundTrip: toDuration(path.roundTrip)}
 		output.writePacket = receiver.transmitPacket
 		ctx, cancel := context.WithTimeout(t.Context(), duration+time.Nanosecond)
 		defer cancel()
@@ -191,10 +227,50 @@ func TestLossOrDelayWithoutCongestionCausesNoSkip(t *testing.T) {
 	require.Less(t, sendStream(t, link{capacity, 100, 10, 120, 0}, 6000, func(path *link) { path.roundTrip = 100 }).maxLag, skipLag, "a longer route")
 }
 
+func TestJitterReorderingAndUnrepairableLossCauseNoSkip(t *testing.T) {
+	// A reader starts up to a GOP behind, and skips at 3 s.
+	const maxLag, capacity = 2 * time.Second, 50_000
+	for _, test := range []struct {
+		roundTrip, latency int
+		lossRate           float64
+		variation          delayVariation
+	}{
+		{20, 120, 0, delayVariation{20, 0}}, {20, 120, 0, delayVariation{30, 0}}, {30, 200, 0, delayVariation{50, 0}}, {20, 120, 0, delayVariation{80, 0}},
+		{100, 400, 0, delayVariation{150, 0}}, {150, 120, 0, delayVariation{30, 0}}, {200, 120, 0, delayVariation{}},
+		{150, 120, 0.01, delayVariation{}}, {80, 120, 0.03, delayVariation{}}, {30, 120, 0.05, delayVariation{}}, {20, 120, 0.1, delayVariation{}},
+		{40, 120, 0.02, delayVariation{30, 0}}, {40, 120, 0, delayVariation{0, 0.25}}, {60, 250, 0.01, delayVariation{40, 0.1}},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			result := sendStreamWithVariation(t, link{capacity, 100, test.roundTrip, test.latency, test.lossRate}, test.variation, 6000, func(*link) {})
+			require.Less(t, result.maxLag, maxLag)
+		})
+	}
+}
+
 func TestSenderFollowsTheCapacityOfItsLink(t *testing.T) {
 	require.Less(t, sendStream(t, link{20_000, 100, 20, 400, 0}, 3000, func(path *link) { path.kilobits = 2000 }).dropCount, uint32(20))
 	// Two thirds of the time have ten times the capacity.
 	require.Greater(t, sendStream(t, link{500, 100, 20, 400, 0}, 10_000, func(path *link) { path.kilobits = 5000 }).utilization, 6.0)
+}
+
+// A caller such as gosrt discards the packets that arrive before it has processed the handshake.
+func TestLostInitialWindowIsRepairedWithinTheLatency(t *testing.T) {
+	conn := openClosedSocket(t)
+	synctest.Test(t, func(t *testing.T) {
+		output := newIsolatedSender(conn, 120)
+		receiver := &simulatedReceiver{link: link{50_000, 100, 2, 120, 1}, output: output, random: rand.New(rand.NewPCG(1, 2)), dueTimes: map[uint32]time.Time{}}
+		output.writePacket = receiver.transmitPacket
+		go func() { _ = output.handleReplies(t.Context(), peerTimeout) }() // It ends with the test.
+		require.NoError(t, output.sendData(t.Context(), make([]byte, initialWindowPackets*maxPayloadBytes)))
+		receiver.mutex.Lock()
+		receiver.lossRate = 0
+		receiver.mutex.Unlock()
+		time.Sleep(toDuration(receiver.latency))
+		receiver.mutex.Lock()
+		defer receiver.mutex.Unlock()
+		require.Len(t, receiver.dueTimes, initialWindowPackets)
+	})
 }
 
 func TestReaderThatAcceptsNothingIsDisconnected(t *testing.T) {

@@ -75,6 +75,8 @@ type sentPacket struct {
 	repeatCount int
 	// flightCount is the length of unacked with this packet.
 	flightCount int
+	// flightDuration is the time in which those packets were sent.
+	flightDuration time.Duration
 }
 
 func newSender(c *connection) *sender {
@@ -119,6 +121,7 @@ func (s *sender) sendBurst(data []byte) (rest []byte, err error) {
 			return nil, err
 		}
 		s.burst, s.unacked = append(s.burst, encoded...), append(s.unacked, sentPacket{data: encoded, firstTime: now, lastTime: now, flightCount: len(s.unacked) + 1})
+		s.unacked[len(s.unacked)-1].flightDuration = now.Sub(s.unacked[0].firstTime)
 	}
 	s.nextSendTime = now.Add(s.congestion.getSendDuration(len(s.unacked) - firstIndex))
 	if s.segmentControl != nil {
@@ -315,6 +318,17 @@ func (s *sender) probeTail(now time.Time) {
 	}
 }
 
+// probeInitialWindow repeats the last packet at growing intervals until the first acknowledgement. A caller may discard the whole
+// initial window while it completes its handshake, and the initial retransmission timeout exceeds the default latency.
+func (s *sender) probeInitialWindow(now time.Time) {
+	if len(s.unacked) == 0 || s.congestion.path.baseDelay > 0 {
+		return
+	}
+	if last := &s.unacked[len(s.unacked)-1]; now.Sub(last.lastTime) > max(s.congestion.latency/4, last.lastTime.Sub(last.firstTime)) {
+		s.retransmitPacket(last, now)
+	}
+}
+
 // getRepeatInterval is at least one round trip. The receiver reports that, so it alone would be no limit.
 func (s *sender) getRepeatInterval(sent *sentPacket) time.Duration {
 	if sent.repeatCount < maxPromptRepeats {
@@ -339,6 +353,7 @@ func (s *sender) handleTimers(now time.Time) error {
 			s.retransmitPacket(&s.unacked[index], now)
 		}
 	}
+	s.probeInitialWindow(now)
 	if now.Sub(s.lastKeepaliveTime) >= keepaliveInterval {
 		s.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_KEEPALIVE}, &packet.CIFShutdown{})
 		s.lastKeepaliveTime = now
