@@ -14,6 +14,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
 | K1630 | A calendar step at a reboot shifts a spooled backlog | [No other clock spans a reboot](bugs/k1630-calendar-step-before-a-restart.md). | `spool.TestKnownIssueCalendarStepAtARebootChangesNoTime` |
 | K1920 | SRT on a slow link with a short queue loses some packets | [The queue overflows before it shows a delay](bugs/k1920-srt-on-a-short-queue.md). | `srt.TestKnownIssueSlowLinkWithAShortQueueLosesNoPacket` |
+| K2062 | SRT can skip once at its start on a long path | [The window starts at 4 packets](bugs/k2062-srt-skips-at-its-start.md). | `srt.TestKnownIssueFastStreamStartsWithoutASkipOnALongPath` |
 | K1658 | A wrong clock cuts a node off | Peers' certificates are checked by the node's own clock. | None |
 | K1660 | A session that was closed as new gets `overloaded` | Otherwise [an overload would not end](bugs/k1660-closed-session-is-new.md). | None |
 | K1662 | A read by time is slow during handoffs | Its lookups are sequential. | None |

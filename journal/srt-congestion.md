@@ -44,9 +44,25 @@ Damaged and decoded pictures of 3 Mbit/s for 30 s, through a relay to libsrt, in
 `baton forward` now dials with its own handshake and uses the same sender, since gosrt's drops late packets. It was tried with libsrt, ffmpeg, GStreamer and MediaMTX, with
 passphrases, IPv6 and a small MSS.
 
+## The path's own jitter and loss
+
+The window above took the highest delay of a round for its own queue, and a late repair for an overflow, so it starved on links that had the capacity ([K2060](bugs/k2060-srt-starves-on-jitter.md)).
+`pathEstimate` now holds what a smaller window would not improve. The table above predates it. The numbers are the worst delay before the sender at 6 Mbit/s in the model, where 3 s cause a skip.
+
+| Step | Result |
+|---|---|
+| None | 36 s with 30 ms of jitter in each direction, 46 s with reordering, 15 s with 3% loss at a round trip of 80 ms. |
+| Delay never shrinks the window below the peak delivery rate times the allowed delay, and only loss above the path's usual rate is an overflow | Under 1 s on those, but 31 s with 80 ms of jitter, 13 s after a route change, and 224 drops on the plainest slow link. |
+| Also measure the rate over the time of sending, learn jitter from packets that were alone in flight, and lower the threshold of loss behind a queue | 1.9 s and no drop there, but 11 s with 150 ms of jitter, where no packet is alone. |
+| Also learn jitter when the delay falls although no fewer packets are in flight | 2 s, and 3.3 s with another seed. Without a margin of 20 ms, the transmission time at 500 kbit/s counted as jitter. |
+| Also keep loss that follows a raised delay out of the path's rate | A queue of one round trip drops 18 packets a minute, not 206. With jitter this rule cost 4.8 s, so it applies only without. |
+
+The constants come from a random search over the model's links with three seeds. The least delay of a round was not tried as the signal: jitter often lasts longer than a round.
+
 ## Cost
 
-- A connection starts with 4 packets. A stream of 12 Mbit/s is up to 2.6 s late at first over a round trip of 300 ms, so a faster one may skip once.
+- A connection starts with 4 packets. A stream of 12 Mbit/s is up to 2.6 s late at first over a round trip of 300 ms, so it may skip once ([K2062](bugs/k2062-srt-skips-at-its-start.md)).
+- Tolerating a path's loss costs slow links with a short queue: three of them drop 18, 18 and 22 packets a minute in the model, where they dropped 7, 0 and 3.
 - With 30 readers of 6 Mbit/s, a node took 0.148, 0.158 and 0.157 cores, and 0.147, 0.151 and 0.152 with 0.4. The delay from camera to picture stayed at 0.24 s.
 - A target's options for FEC, key refresh and bandwidth have no effect, and a listener needs libsrt 1.3 or later.
 - A queue shorter than the round trip, and a sudden drop of the capacity, still damage some pictures ([K1920](bugs/k1920-srt-on-a-short-queue.md)).

@@ -248,6 +248,12 @@ func TestJitterReorderingAndUnrepairableLossCauseNoSkip(t *testing.T) {
 	}
 }
 
+func TestKnownIssueFastStreamStartsWithoutASkipOnALongPath(t *testing.T) {
+	const message = "the highest delay before the sender"
+	knownissue.ExpectFailure(t, "K2062", message)
+	require.Less(t, sendStream(t, link{50_000, 100, 300, 1200, 0}, 12_000, func(*link) {}).maxLag, 2*time.Second, message)
+}
+
 func TestSenderFollowsTheCapacityOfItsLink(t *testing.T) {
 	require.Less(t, sendStream(t, link{20_000, 100, 20, 400, 0}, 3000, func(path *link) { path.kilobits = 2000 }).dropCount, uint32(20))
 	// Two thirds of the time have ten times the capacity.
