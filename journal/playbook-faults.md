@@ -11,9 +11,9 @@
 | Each batch asks its own nodes for the cluster's status | Rejected: the answer lags behind a failure. |
 | One play with all hosts, which loops over the sites | Chosen. The task before each restart contacts every host. |
 
-A host can still fail during that task, after its reply. No check can close that interval, which is longest while the task waits for another node, and grows with the fleet.
+A host can still fail during that task, after its reply. No check can close that interval, which lasts one round of contacts and grows with the fleet. It first included the wait for other nodes (K2076).
 
-**Cost.** Ansible visits each host twice for each site, or three times in an upgrade. With 600 hosts in 30 sites, 50 forks and an `ssh` that only returns stored replies, each site took 46 to 48 s on
+**Cost.** Ansible visits each host three times for each site, or four times in an upgrade. With one visit fewer, 600 hosts in 30 sites, 50 forks and an `ssh` that only returns stored replies, each site took 46 to 48 s on
 8 overloaded CPUs, 17 s of them to skip the restart on the other hosts. The first version returned each host's initial map of 80 KB, and had not reached its first site after 4 minutes. Hosts now return its hash.
 
 ## Replacing a node's files

@@ -11,6 +11,8 @@
         node_name: "{{ item.name }}"
         node_site: "{{ item.site }}"
         node_path: "{{ cluster_path }}/nodes/{{ item.name }}"
+        listed_inputs: "{{ inputs }}"
+        run_id: "{{ (2 ** 62) | random }}"
       loop: "{{ lookup('file', topology_path) | list_nodes(baton_skip | default(''), query('varnames', '.')) }}"
       loop_control: {label: "{{ item.name }}"}
       register: added_hosts

@@ -6,7 +6,7 @@
   become: true
   gather_facts: false
   any_errors_fatal: true
-  vars: {is_upgrade: false, is_outdated: true, accepts_full_disks: true}
+  vars: {restarts_nodes: true, is_upgrade: false, is_outdated: true, accepts_full_disks: true}
   tasks:
     - import_tasks: tasks/inspect.yaml
     - import_tasks: tasks/wait-until-ready.yaml

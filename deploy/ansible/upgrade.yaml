@@ -8,6 +8,7 @@
   gather_facts: false
   any_errors_fatal: true
   vars:
+    restarts_nodes: true
     is_upgrade: true
     is_outdated: "{{ package_check.stdout_lines[-1] != 'current' }}"
     accepts_full_disks: true

@@ -2,6 +2,7 @@
 import argparse
 import base64
 import contextlib
+import fcntl
 import glob
 import hashlib
 import http.client
@@ -15,6 +16,7 @@ import time
 
 CONFIG_DIRECTORY = "/etc/baton"
 PUBLIC_FILE_NAMES = ["baton.yaml", "ca.crt", "cluster-id", "initial-map.yaml", "node.crt"]
+RUN_ID_PATH = "/run/baton-playbook-run-id"
 REQUEST_TIMEOUT_S = 10
 POLL_INTERVAL_S = 0.5
 
@@ -27,7 +29,23 @@ def get_main_pid():
     return int(run_command("systemctl", "show", "--value", "--property", "MainPID", "baton"))
 
 
-def print_installation(_):
+@contextlib.contextmanager
+def lock_run_id():
+    """Yields the file with the ID of the only run that may restart the node.
+
+    A run writes its ID on all hosts before it checks any. An earlier run's restart has then either ended, or will be refused.
+    """
+    with open(RUN_ID_PATH, "a+") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        file.seek(0)
+        yield file
+
+
+def print_installation(options):
+    if options.run_id:
+        with lock_run_id() as file:
+            file.truncate()
+            file.write(options.run_id)
     files = {}
     for name in PUBLIC_FILE_NAMES:
         with contextlib.suppress(FileNotFoundError), open(f"{CONFIG_DIRECTORY}/{name}", "rb") as file:
@@ -88,7 +106,7 @@ def wait_until_ready(options):
         if status == 200 or options.accept_full_disks and "no write quorum" in reason:
             return
         if time.monotonic() >= deadline:
-            sys.exit(f"the node is not ready at {options.listen} after baton_ready_timeout={options.timeout:g} s: {reason}")
+            sys.exit(f"the node is not ready at {options.listen} after a timeout of {options.timeout:g} s: {reason}")
         time.sleep(POLL_INTERVAL_S)
 
 
@@ -100,9 +118,11 @@ def check_data_directory(options):
             if os.path.basename(os.readlink(path)) == "LOCK":
                 locks.append(path)
     expected = os.path.join(CONFIG_DIRECTORY, options.data_directory, "LOCK")
+    advice = "restore that setting, or follow 'Erase or replace a working disk' in docs/operations.md"
     if locks and not (os.path.exists(expected) and any(os.path.samefile(path, expected) for path in locks)):
-        sys.exit(f"the running node does not use data_directory={options.data_directory}: restore that setting, "
-                 "or follow 'Erase or replace a working disk' in docs/operations.md")
+        sys.exit(f"the running node does not use data_directory={options.data_directory}: {advice}")
+    if not os.path.exists(expected):
+        sys.exit(f"no node has used data_directory={options.data_directory}: mount its disk, {advice}")
 
 
 def check_restart(options):
@@ -112,8 +132,11 @@ def check_restart(options):
 
 
 def restart_node(options):
-    run_command("systemctl", "daemon-reload")
-    run_command("systemctl", "restart", "baton")
+    with lock_run_id() as file:
+        if file.read() != options.run_id:
+            sys.exit("another run of restart.yaml or upgrade.yaml has started since this one, or the host has rebooted")
+        run_command("systemctl", "daemon-reload")
+        run_command("systemctl", "restart", "baton")
     wait_until_ready(options)
 
 
@@ -126,6 +149,7 @@ def main():
     parser.add_argument("--timeout", type=float, help="the time to wait for /readyz, in seconds")
     parser.add_argument("--accept-full-disks", action="store_true", help="count a node without a write quorum as ready")
     parser.add_argument("--reload", action="store_true", help="let the service check its configuration")
+    parser.add_argument("--run-id", help="the ID of the playbook's run, which inspect stores and restart requires")
     options = parser.parse_args()
     try:
         actions[options.action](options)

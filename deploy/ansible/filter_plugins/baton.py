@@ -43,6 +43,14 @@ def list_nodes(topology_text, skip, variable_names):
     return sorted(nodes, key=lambda node: (node["site"], node["name"]))
 
 
+def find_inventory_conflict(inputs, listed_inputs, variable_names):
+    """Returns a message if an inventory has added the host, or given it other inputs than those of list_nodes."""
+    check_variable_names(variable_names)
+    if list(inputs) == list(listed_inputs):
+        return ""
+    return "Use no inventory that lists the hosts of the group baton, and pass baton_skip, baton_topology and baton_directory with -e."
+
+
 def decode_files(installation):
     return {name: base64.b64decode(content) for name, content in installation["files"].items()}
 
@@ -90,4 +98,4 @@ def format_settings(installation):
 
 class FilterModule:
     def filters(self):
-        return {function.__name__: function for function in (list_nodes, find_conflict, format_settings)}
+        return {function.__name__: function for function in (list_nodes, find_inventory_conflict, find_conflict, format_settings)}

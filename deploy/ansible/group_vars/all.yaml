@@ -1,6 +1,8 @@
 topology_path: "{{ [lookup('env', 'PWD'), baton_topology | default('topology.yaml')] | path_join }}"
 cluster_path: "{{ [lookup('env', 'PWD'), baton_directory | default('cluster')] | path_join }}"
 package_path: "{{ [lookup('env', 'PWD'), baton_package | default('baton.deb')] | path_join }}"
+# hosts.yaml reads these on localhost, which does not get the variables of the group baton or of its hosts.
+inputs: ["{{ topology_path }}", "{{ cluster_path }}", "{{ baton_skip | default('') }}"]
 
 # A terminal may put sudo's warnings before the output of a script.
 installation: "{{ inspection.stdout_lines[-1] | from_json }}"
