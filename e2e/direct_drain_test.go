@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/covey-live/baton/internal/config"
+	"github.com/covey-live/baton/internal/testkit/faults"
 	"github.com/covey-live/baton/internal/testkit/localcluster"
 	"github.com/covey-live/baton/protocol"
 )
@@ -60,6 +63,32 @@ func TestStoppingNodeCommitsTheDirectInputThatItHasReceived(t *testing.T) {
 	cluster.waitForLog(owner, "drain has no publisher left")
 	require.NoError(t, termination.Wait())
 	cluster.startClient(cluster.Nodes[1:], "end", "news").requireSuccess()
+	cluster.requireEqualFrames("news", clip)
+}
+
+// The commits would take a minute, but never stop.
+func TestStoppingNodeSpoolsTheDirectInputThatCommitsSlowly(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, enableDirectIngest, func(spec *localcluster.Spec) {
+		spec.Configure = func(settings *config.Node) { settings.DrainTimeout = time.Second }
+	})
+	owner, clip := cluster.Nodes[0], encodeClip(t, 60, h264Options+aacOptions+"-b:v 400k -maxrate 400k -bufsize 50k")
+	limitLinks := func(bitsPerSecond float64) {
+		for _, peer := range cluster.Nodes[1:] {
+			require.NoError(t, peer.SetConditions(faults.Conditions{LinkBitsPerSecond: bitsPerSecond}))
+		}
+	}
+	limitLinks(400_000)
+	startProcess(t, newFFmpegCommand("", clip, formatDirectURL(owner, "rtmp", "news", cluster.Token))).requireSuccess()
+	cluster.waitForCommit(owner, "news", 1)
+	require.NoError(t, owner.Terminate())
+	spools, err := os.ReadDir(filepath.Join(owner.DataDirectory, "direct-input"))
+	require.NoError(t, err)
+	require.NotEmpty(t, spools)
+	limitLinks(0)
+	cluster.startNode(owner)
+	cluster.waitForLog(owner, "input of a disconnected direct encoder is committed")
+	cluster.startClient(cluster.Nodes, "end", "news").requireSuccess()
 	cluster.requireEqualFrames("news", clip)
 }
 

@@ -23,6 +23,7 @@ func (n *node) drainStreams() {
 	n.loop.Run(n.engine.Peers.StartDraining)
 	n.publisher.Drain(ctx)
 	n.waitUntil(ctx, n.engine.Ingest.DirectInputs.IsDrained)
+	n.publisher.CloseConnections()
 	inputEndTime := time.Now()
 	n.logger.Info("drain has no publisher left")
 	n.waitUntil(ctx, func() bool {

@@ -159,10 +159,15 @@ func (s *Service) Close() {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
+	s.CloseConnections()
+	s.workers.Wait()
+}
+
+// CloseConnections ends a drain. A direct session then moves the input that it has not committed to its spool.
+func (s *Service) CloseConnections() {
 	for _, c := range s.startDraining() {
 		c.Close(errDraining)
 	}
-	s.workers.Wait()
 }
 
 func (s *Service) startDraining() (connections []*Connection) {

@@ -1,4 +1,5 @@
 """Logs the start of each task to shared/events. Before the task FAULT_TASK_INDEX, it powers off FAULT_HOST or, without one, interrupts the playbook."""
+import faulthandler
 import os
 import signal
 import subprocess
@@ -26,4 +27,6 @@ class CallbackModule(CallbackBase):
             subprocess.run(["ssh", host, "systemctl power-off"], check=True)
             open("shared/down-" + host, "w").close()
         else:
+            # Ansible 2.20 can deadlock here, if it kills a worker that holds the lock of its result queue. An operator would kill it.
+            faulthandler.dump_traceback_later(60, exit=True, file=2)
             signal.raise_signal(signal.SIGINT)
