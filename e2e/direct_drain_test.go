@@ -66,19 +66,19 @@ func TestStoppingNodeCommitsTheDirectInputThatItHasReceived(t *testing.T) {
 	cluster.requireEqualFrames("news", clip)
 }
 
-// The commits would take a minute, but never stop.
+// The commits would take about 20 s, and never stall.
 func TestStoppingNodeSpoolsTheDirectInputThatCommitsSlowly(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, enableDirectIngest, func(spec *localcluster.Spec) {
 		spec.Configure = func(settings *config.Node) { settings.DrainTimeout = time.Second }
 	})
-	owner, clip := cluster.Nodes[0], encodeClip(t, 60, h264Options+aacOptions+"-b:v 400k -maxrate 400k -bufsize 50k")
+	owner, clip := cluster.Nodes[0], encodeClip(t, 20, h264Options+aacOptions+"-b:v 3M -minrate 3M -maxrate 3M -bufsize 300k -nal-hrd cbr")
 	limitLinks := func(bitsPerSecond float64) {
 		for _, peer := range cluster.Nodes[1:] {
 			require.NoError(t, peer.SetConditions(faults.Conditions{LinkBitsPerSecond: bitsPerSecond}))
 		}
 	}
-	limitLinks(400_000)
+	limitLinks(3_000_000)
 	startProcess(t, newFFmpegCommand("", clip, formatDirectURL(owner, "rtmp", "news", cluster.Token))).requireSuccess()
 	cluster.waitForCommit(owner, "news", 1)
 	require.NoError(t, owner.Terminate())
