@@ -9,6 +9,7 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K1607 | A conversion on the client lacks parameter sets that were sent once | Only a node has the index that finds them, and that lacks live logs. | `mp4.TestKnownIssueClientFindsParameterSetsBeforeItsRange` |
 | K1611 | A late reader loses AAC with a program config element | ffmpeg sends the element once, only direct ingest repeats it, and [only a node searches for it](bugs/k1611-late-reader-of-surround-aac.md). | `media.TestKnownIssueClientThatJoinsAPipeLateHasAACWithAProgramConfigElement` |
 | K2066 | `live.m3u8` drops single frames of audio with constant jitter | `AudioGrid` [can have no hysteresis](bugs/k2066-grid-moves-with-constant-jitter.md). | `demux.TestKnownIssueAudioGridDropsNoFrameOfAudioWithJitter` |
+| K2068 | Two fields become two samples | The picture scanner takes each field for a picture, where 0.4 took the PES packet. `isRepeatedBy` takes times under 2 ms apart for equal. | None |
 | K1940 | A pause of the video after an open or large GOP stalls `live.m3u8` | `pictureGroup` can repeat only the pictures since an IDR frame, up to 4 MiB. | `llhls.TestKnownIssuePauseAfterAnOpenGOPIsFilled` |
 | K2074 | Players show the picture after a pause early, with B-frames | It is decoded before a burst and presented after it, so a decoder emits the pictures out of order. | `llhls.TestKnownIssueBurstFollowsEachEarlierPicture` |
 | K1625 | Adjacent clips overlap after a later burst | Only a session's [first segment](bugs/k1625-dates-after-a-burst.md) can be dated earlier. | `hls.TestKnownIssueDatesEqualChunkTimesAfterALaterBurst` |
@@ -34,3 +35,4 @@ its documents and code. No fix has been tried for those from K1600. A cause come
 | K2000 | A late control lane delays reads | Its pongs still arrive, so every timeout grows with the delay, and no error moves the reader. | `sim.TestKnownIssueControlLaneThatIsSecondsLateDelaysNoRead` |
 | K2001 | A half-connected region acks chunks that others cannot read | Two of its sites are a write quorum, until its lanes to two other regions have stalled. | `sim.TestKnownIssueRegionWithoutDataConnectionsAcksOnlyReadableChunks` |
 | K2003 | A lane fault rarely misses a limit | See [K1640](bugs/k1640-half-alive-lanes.md#tests). | None |
+| K2026 | A lossy link causes refusals beside a dead site | `laneTimeout` covers two retransmissions, and a third takes TCP 1.4 s. A tester (a model) saw 11 refusals in 510 sessions, and none before [K1640](bugs/k1640-half-alive-lanes.md). | `sim.TestKnownIssueBriefStallOfTheLastLaneRefusesNoSession` |
