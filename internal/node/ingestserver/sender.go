@@ -75,7 +75,7 @@ func (s *frameSender) sendStatus(status publish.Status, isInUse bool) {
 func (s *frameSender) sendReceipt() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.sent.IsClosed {
+	if !s.sent.IsClosed && s.attemptConnection.Load() != nil { // Otherwise attach is about to write one.
 		s.writeReceipt()
 	}
 }

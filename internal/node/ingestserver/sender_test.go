@@ -37,3 +37,10 @@ func TestFailedWriteClosesTheSocketWithoutBlockingTheSender(t *testing.T) {
 		<-full.closed
 	})
 }
+
+// An attempt lists a socket before its sender is attached, and another Join may report to it meanwhile.
+func TestSenderThatIsNotAttachedWritesNoReceipt(t *testing.T) {
+	sender := &frameSender{}
+	require.NotPanics(t, sender.sendReceipt)
+	require.Zero(t, sender.receiptSentAt)
+}
